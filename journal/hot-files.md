@@ -43,6 +43,17 @@ A swap takes 0.37 µs for each of 2,000 compressed extents, and about 12 µs by 
 **Prefetching lost.** It skimmed the names of a command's rows, and touched their slots, records and last pages in three passes. Turned on for every other log entry, an append took 2.35 µs with it and 2.36 without.
 With 100,000 files that are equally busy, it was 2.27 against 2.47. That was not worth an index of its own and a second reader of rows ([the patch](hot-files-prefetch.patch)).
 
+## Layouts as pages
+
+With files hot, a fifth of what a meta node allocated was extents that it decoded only to encode them again. Scans and the repacker's looks fetch each staged extent 2.7 times.
+`BenchmarkLayout` times the leader and its client together:
+
+| | µs an extent | allocations |
+|---|--:|--:|
+| a list of messages | 1.43 | 6.3 |
+| decoded into scratch memory, encoded into one page, and decoded in bulk by the client | 1.08 | 0.2 |
+| copied into that page undecoded (chosen) | 0.63 | 0.1 |
+
 ## Testing
 
 `TestHotAndColdReplicasAgree` gives each log entry to a cold replica, to one that is always hot, and to one that changes its limits, writes back and restarts from its image at random.
@@ -63,4 +74,4 @@ The simulation's meta nodes are always, sometimes and never hot in turn.
 ## Left
 
 - An image is whole, and not incremental. It grows with the hot files, and the drains become rarer as it does.
-- The leader decodes each staged extent a second time for the repacker's look, and encodes it again.
+- A swap still decodes its extents into 350 bytes each. To skim them would need a second digester and a second way to lose bytes.

@@ -79,6 +79,9 @@ const (
 	// HotFiles lets a replica keep the files that are being appended to out of its key-value store, and save them in a side file.
 	HotFiles = SideFiles
 
+	// PagedLayouts has a shard send a file's extents as one encoded page.
+	PagedLayouts = LiveArchive
+
 	// WholeLines has ingest stage lines of over a MiB, store Loki's without the escapes of their senders, and take more spellings of a record in JSON.
 	WholeLines = LiveArchive
 

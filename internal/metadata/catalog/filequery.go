@@ -21,18 +21,11 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 		}
 		return a, true
 	}
-	limit := min(int(q.Limit), MaxPage)
-	if limit > 0 {
-		v.pages.scanExtents(e, a.From, a.To, func(x *entry.Extent) bool {
-			if a.More = len(a.Extents) == limit || bytes <= 0; !a.More {
-				a.Extents, bytes = append(a.Extents, v.widened(e, x)), bytes-x.SizeVT()
-			}
-			return !a.More
-		})
-	}
+	layout := layoutPage{View: v, entry: e, answer: a, room: min(int(q.Limit), MaxPage), bytes: bytes, listsSlabs: q.Detail}
+	layout.fill()
 	if q.Detail {
 		a.Entry, a.Now, a.Indexed = e, v.now, v.rules.indexes(e)
-		for _, slab := range entry.Slabs(a.Extents) {
+		for _, slab := range layout.slabs {
 			hold := v.holds.records.load(v.r, slab) // The table would grow with each page of a scan.
 			if hold != nil {
 				hold.Until = v.heldFor(e, hold)
@@ -40,7 +33,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 			a.Holds = append(a.Holds, hold)
 		}
 	}
-	return a, !a.More || len(a.Extents) == limit
+	return a, !a.More || layout.room == 0
 }
 
 // find begins the answer to a file query. It returns no entry if that is the whole answer.

@@ -22,12 +22,13 @@ type pageTable struct {
 // scan visits a layout's closed pages that reach past an offset, in order. The scan ends with
 // the last of them, so that it does not step over the deleted keys that a truncation has left.
 func (t *pageTable) scan(e *entry.Entry, from int64, visit func(end int64, extents []*entry.Extent) bool) {
-	if from >= e.LastPageFrom {
-		return
+	t.scanEncoded(e, from, func(key, page []byte) bool { return visit(int64(number(key, 2)), decodePage(key, page, t.memory)) })
+}
+
+func (t *pageTable) scanEncoded(e *entry.Entry, from int64, visit func(key, page []byte) bool) {
+	if from < e.LastPageFrom {
+		t.r.Scan(pageKey(e.Id, e.Layout, from+1), pageKey(e.Id, e.Layout, e.LastPageFrom+1), visit)
 	}
-	t.r.Scan(pageKey(e.Id, e.Layout, from+1), pageKey(e.Id, e.Layout, e.LastPageFrom+1), func(key, value []byte) bool {
-		return visit(int64(number(key, 2)), decodePage(key, value, t.memory))
-	})
 }
 
 // detached stands for a layout that is not, or no longer, the one in its file's entry. All its pages are closed.
@@ -166,22 +167,39 @@ func appendExtent(page []byte, x *entry.Extent) []byte {
 // extentsField is the number of ExtentPage.extents.
 const extentsField protowire.Number = 1
 
-// decodePage takes the memory of all its extents at once. That is new memory if from is nil.
 func decodePage(key, page []byte, from *extentMemory) []*entry.Extent {
-	count, size := 0, 0
+	extents, err := parsePage(page, from)
+	if err != nil {
+		damaged(key, err)
+	}
+	return extents
+}
+
+// countPage returns how many extents a page has, unless it is cut off.
+func countPage(page []byte) (count int, err error) {
+	size := 0
 	for field := range protocol.Fields(page) {
 		count, size = count+1, size+protowire.SizeTag(extentsField)+protowire.SizeBytes(len(field.Bytes))
 	}
 	if size != len(page) {
-		damaged(key, io.ErrUnexpectedEOF)
+		return 0, io.ErrUnexpectedEOF
+	}
+	return count, nil
+}
+
+// parsePage takes the memory of all its extents at once. That is new memory if from is nil.
+func parsePage(page []byte, from *extentMemory) ([]*entry.Extent, error) {
+	count, err := countPage(page)
+	if err != nil {
+		return nil, err
 	}
 	extents, memory := make([]*entry.Extent, 0, count), from.take(count)
 	for field := range protocol.Fields(page) {
 		m := &memory[len(extents)]
 		extents = append(extents, &m.extent)
 		if err := m.decode(field.Bytes); err != nil {
-			damaged(key, err)
+			return nil, err
 		}
 	}
-	return extents
+	return extents, nil
 }

@@ -1417,8 +1417,10 @@ type Answer struct {
 	Result *Result                `protobuf:"bytes,1,opt,name=result,proto3" json:"result,omitempty"`
 	// To FileQuery. The extents overlap the range, and are not clipped to it.
 	Extents []*entry.Extent `protobuf:"bytes,2,rep,name=extents,proto3" json:"extents,omitempty"`
-	Entry   *entry.Entry    `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
-	Origin  uint64          `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
+	// On the wire they may be one encoded ExtentPage instead (pagedanswer.go). It needs protocol.PagedLayouts.
+	ExtentPage []byte       `protobuf:"bytes,1280,opt,name=extent_page,json=extentPage,proto3" json:"extent_page,omitempty"`
+	Entry      *entry.Entry `protobuf:"bytes,3,opt,name=entry,proto3" json:"entry,omitempty"`
+	Origin     uint64       `protobuf:"varint,4,opt,name=origin,proto3" json:"origin,omitempty"`
 	// The range as the shard understood it.
 	From int64 `protobuf:"varint,5,opt,name=from,proto3" json:"from,omitempty"`
 	To   int64 `protobuf:"varint,6,opt,name=to,proto3" json:"to,omitempty"`
@@ -1511,6 +1513,13 @@ func (x *Answer) GetResult() *Result {
 func (x *Answer) GetExtents() []*entry.Extent {
 	if x != nil {
 		return x.Extents
+	}
+	return nil
+}
+
+func (x *Answer) GetExtentPage() []byte {
+	if x != nil {
+		return x.ExtentPage
 	}
 	return nil
 }
@@ -2198,10 +2207,13 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
 	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12\x19\n" +
-	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xb1\v\n" +
+	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xd3\v\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
-	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12)\n" +
+	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12 \n" +
+	"\vextent_page\x18\x80\n" +
+	" \x01(\fR\n" +
+	"extentPage\x12)\n" +
 	"\x05entry\x18\x03 \x01(\v2\x13.quarry.entry.EntryR\x05entry\x12\x16\n" +
 	"\x06origin\x18\x04 \x01(\x04R\x06origin\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x0e\n" +

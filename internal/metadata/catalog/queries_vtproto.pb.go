@@ -606,6 +606,11 @@ func (m *Answer) CloneVT() *Answer {
 		}
 		r.Extents = tmpContainer
 	}
+	if rhs := m.ExtentPage; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.ExtentPage = tmpBytes
+	}
 	if rhs := m.Entry; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Entry }); ok {
 			r.Entry = vtpb.CloneVT()
@@ -2181,6 +2186,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 		return false
 	}
 	if !this.PrefixFeed.EqualVT(that.PrefixFeed) {
+		return false
+	}
+	if string(this.ExtentPage) != string(that.ExtentPage) {
 		return false
 	}
 	if this.Indexed != that.Indexed {
@@ -3929,6 +3937,15 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if len(m.ExtentPage) > 0 {
+		i -= len(m.ExtentPage)
+		copy(dAtA[i:], m.ExtentPage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ExtentPage)))
+		i--
+		dAtA[i] = 0x50
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.PrefixFeed != nil {
 		size, err := m.PrefixFeed.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5536,6 +5553,10 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.PrefixFeed != nil {
 		l = m.PrefixFeed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ExtentPage)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Indexed {
@@ -10000,6 +10021,40 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.PrefixFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
+			}
+			iNdEx = postIndex
+		case 1280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentPage", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtentPage = append(m.ExtentPage[:0], dAtA[iNdEx:postIndex]...)
+			if m.ExtentPage == nil {
+				m.ExtentPage = []byte{}
 			}
 			iNdEx = postIndex
 		case 1340:
@@ -15181,6 +15236,37 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.PrefixFeed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 1280:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExtentPage", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ExtentPage = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
 		case 1340:
 			if wireType != 0 {

@@ -17,11 +17,14 @@ func (c *core) beginKeepingTimes() {
 	}
 }
 
+func (c *core) keptTimesAt(writtenAt int64) bool {
+	return c.summary.TimesKeptFrom != 0 && writtenAt >= c.summary.TimesKeptFrom
+}
+
 // widened gives an extent from before times were kept all the times since its file's creation, as an overwrite or a repack may have raised its own.
 func (c *core) widened(e *entry.Entry, x *entry.Extent) *entry.Extent {
-	kept := c.summary.TimesKeptFrom != 0 && x.WrittenAt >= c.summary.TimesKeptFrom
 	appended := x.Chunk.Staged && e.RewriteVersion == 0
-	if !kept && !appended && len(x.Times) == 0 && x.Chunk.Times == nil {
+	if !c.keptTimesAt(x.WrittenAt) && !appended && len(x.Times) == 0 && x.Chunk.Times == nil {
 		x.Times = timeindex.Of(timeindex.Between(x.Length, e.CreatedAt, x.WrittenAt))
 	}
 	return x

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/sidefile"
 	"fernhill.example/quarry/internal/metadata/catalog/hot"
@@ -163,14 +164,17 @@ func (w *twin) checkpoint(h *harness) {
 	}
 }
 
-// ask has views of some past moments answer a query. The hot replica's reads through its cache.
+// ask has views of some past moments answer a query. The hot replica's reads through its cache, and sends pages.
 func (w *twin) ask(h *harness, query *Query) {
 	for _, m := range w.moments {
 		view := NewView(h.settings, m.got, h.now, h.now)
 		if query.GetPrefixFeed() == nil { // What a replica remembers of recent changes is no part of the state.
 			view.ReadThrough(w.shard.Cache(), m.index)
 		}
-		if got, want := view.Ask(query), NewView(h.settings, m.want, h.now, h.now).Ask(query); !got.EqualVT(want) {
+		view.SendPages()
+		got, want := view.Ask(query), NewView(h.settings, m.want, h.now, h.now).Ask(query)
+		staged := len(slices.DeleteFunc(slices.Clone(want.Extents), func(x *entry.Extent) bool { return !x.Chunk.Staged }))
+		if !got.HasStaged(staged) || got.HasStaged(staged+1) || UnpackAll([]*Answer{got}) != nil || !got.EqualVT(want) {
 			w.t.Fatalf("after entry %d a hot replica answers %v with %v, and a cold one with %v", m.index, query, got, want)
 		}
 	}

@@ -18,6 +18,8 @@ type View struct {
 	now int64
 	// latest is as late as it may be: now, unless the leader cannot tell the time.
 	latest int64
+	// paged is set if the answers go to a client that will unpack them (pagedanswer.go).
+	paged bool
 }
 
 // NewView reads a snapshot of a shard's stored state.

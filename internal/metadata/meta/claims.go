@@ -57,14 +57,8 @@ func (c *claims) forgetLapsed(now time.Duration) {
 }
 
 func (c *claims) noteRead(query *catalog.Query, answer *catalog.Answer) {
-	if len(answer.Extents) < scatteredRead || query.GetFileQuery() == nil || query.GetFileQuery().Detail {
+	if query.GetFileQuery() == nil || query.GetFileQuery().Detail || !answer.HasStaged(scatteredRead) {
 		return
-	}
-	staged := 0
-	for _, x := range answer.Extents {
-		if x.Chunk.Staged {
-			staged++
-		}
 	}
 	file := answer.Result.Info.File
 	shard := entry.ShardOf(file)
@@ -73,7 +67,7 @@ func (c *claims) noteRead(query *catalog.Query, answer *catalog.Answer) {
 	if c.wanted == nil {
 		c.wanted = map[uint32][]uint64{}
 	}
-	if wanted := c.wanted[shard]; staged >= scatteredRead && len(wanted) < maxWanted && !slices.Contains(wanted, file) {
+	if wanted := c.wanted[shard]; len(wanted) < maxWanted && !slices.Contains(wanted, file) {
 		c.wanted[shard] = append(wanted, file)
 	}
 }

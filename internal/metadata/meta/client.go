@@ -17,6 +17,7 @@ import (
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeline"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -230,6 +231,9 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		switch {
 		case err == nil && response.Status == Status_STATUS_ANSWERED:
 			c.found(group, believed, node)
+			if err := catalog.UnpackAll(response.Answers); err != nil {
+				return nil, repeated, fmt.Errorf("%w: %w", unavailable(group), err)
+			}
 			return response, repeated, nil
 		case err == nil && response.Status == Status_STATUS_OVERLOADED && !repeated:
 			c.found(group, believed, node)

@@ -1,0 +1,141 @@
+package catalog
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
+)
+
+// Readers and the repacker together fetch each staged extent two or three times. So a leader copies extents from
+// a file's pages into one page of its answer without decoding them, and the client decodes that with one allocation.
+
+// The numbers of some fields of an Extent, and of its Chunk.
+const (
+	offsetField, lengthField, chunkField, writtenAtField protowire.Number = 1, 2, 4, 5
+	slabField, stagedField                               protowire.Number = 1, 5
+)
+
+// SendPages has the view answer file queries with an ExtentPage, once the cluster's version allows it. Whoever gets such an answer must unpack it.
+func (v *View) SendPages() { v.paged = v.summary.Allows(protocol.PagedLayouts) }
+
+// layoutPage gives an answer the extents that overlap its range.
+type layoutPage struct {
+	*View
+	entry  *entry.Entry
+	answer *Answer
+	// room and bytes are how many more extents it may have, and how much those may take.
+	room, bytes int
+	// slabs are those of the extents, each once and in order, if listsSlabs is set.
+	listsSlabs bool
+	slabs      []uint64
+}
+
+func (p *layoutPage) fill() {
+	a, e := p.answer, p.entry
+	more := p.room > 0 && a.From < a.To
+	if more {
+		p.pages.scanEncoded(e, a.From, func(key, page []byte) bool {
+			more = p.addPage(key, page)
+			return more
+		})
+	}
+	if more && a.To > e.LastPageFrom {
+		p.addPage(entrySpace.key(e.Id), e.LastPage)
+	}
+	slices.Sort(p.slabs)
+	if p.slabs = slices.Compact(p.slabs); !p.paged && len(a.ExtentPage) > 0 {
+		a.Extents, a.ExtentPage = decodePage(entrySpace.key(e.Id), a.ExtentPage, nil), nil
+	}
+}
+
+func (p *layoutPage) addPage(key, page []byte) (more bool) {
+	if _, err := countPage(page); err != nil {
+		damaged(key, err)
+	}
+	a := p.answer
+	for field := range protocol.Fields(page) {
+		x := skim(field.Bytes)
+		if x.end <= a.From {
+			continue
+		} else if x.offset >= a.To {
+			return false
+		} else if a.More = p.room == 0 || p.bytes <= 0; a.More {
+			return false
+		}
+		if p.add(key, field.Bytes, x); x.end >= a.To {
+			return false
+		}
+	}
+	return true
+}
+
+func (p *layoutPage) add(key, encoded []byte, x skimmedExtent) {
+	if !p.keptTimesAt(x.writtenAt) {
+		encoded = appendEncoded(nil, p.widened(p.entry, decode[entry.Extent](key, encoded)))
+	}
+	page := p.answer.ExtentPage
+	if needed := len(encoded) + binary.MaxVarintLen64; cap(page)-len(page) < needed { // To let append grow it would leave five times its size as garbage.
+		page = slices.Grow(page, len(page)+needed)
+	}
+	p.answer.ExtentPage = protowire.AppendBytes(protowire.AppendTag(page, extentsField, protowire.BytesType), encoded)
+	if p.room, p.bytes = p.room-1, p.bytes-len(encoded); p.listsSlabs {
+		p.slabs = append(p.slabs, protocol.Find(x.chunk, slabField).Value)
+	}
+}
+
+// skimmedExtent is what a leader needs of an extent to pass it on.
+type skimmedExtent struct {
+	offset, end, writtenAt int64
+	chunk                  []byte
+}
+
+func skim(encoded []byte) (x skimmedExtent) {
+	for field := range protocol.Fields(encoded) {
+		switch field.Number {
+		case offsetField:
+			x.offset = int64(field.Value)
+		case lengthField:
+			x.end = int64(field.Value)
+		case chunkField:
+			x.chunk = field.Bytes
+		case writtenAtField:
+			x.writtenAt = int64(field.Value)
+		}
+	}
+	x.end += x.offset
+	return x
+}
+
+// UnpackAll turns the pages of some answers into their extents.
+func UnpackAll(answers []*Answer) (err error) {
+	for _, a := range answers {
+		if len(a.GetExtentPage()) == 0 {
+			continue
+		}
+		if a.Extents, err = parsePage(a.ExtentPage, nil); err != nil {
+			return fmt.Errorf("decode a layout: %w", err)
+		}
+		a.ExtentPage = nil
+	}
+	return nil
+}
+
+// HasStaged reports whether the answer has at least so many staged extents, unpacked or not.
+func (a *Answer) HasStaged(count int) bool {
+	for _, x := range a.Extents {
+		if x.Chunk.Staged {
+			count--
+		}
+	}
+	for x := range protocol.Fields(a.ExtentPage) {
+		if count -= int(protocol.Find(protocol.Find(x.Bytes, chunkField).Bytes, stagedField).Value); count <= 0 {
+			break
+		}
+	}
+	return count <= 0
+}
