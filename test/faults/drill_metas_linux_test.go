@@ -31,11 +31,14 @@ func TestElectionsEndBesideASlowMetaDisk(t *testing.T) {
 func TestShardsLeaveAMetaNodeWithAFullDisk(t *testing.T) {
 	const megabytes = 400 // more than a meta node keeps in memory
 	d := newDrill(t, testcluster.Options{})
-	full := d.cluster.Node("meta-1")
-	disk := d.onSickDisk(full, filepath.Join(full.Dir, "state"))
+	disks := map[string]*sickdisk.Disk{}
+	for _, meta := range d.cluster.Role("meta") { // Under load, any one of them may lead all shards.
+		disks[meta.Name] = d.onSickDisk(meta, filepath.Join(meta.Dir, "state"))
+	}
 	d.cluster.PauseRepack(t)
 	d.run(func() {
-		d.cluster.WaitStatus(t, "a shard for "+full.Name+" to lead", func(s status) bool { return s.Node(full.Name).Leads > 0 })
+		full := d.leader()
+		disk := disks[full.Name]
 		d.probe("a full meta disk", testcluster.Timeout, func() {
 			disk.Infect(sickdisk.Full)
 			sent := 0
