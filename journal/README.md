@@ -131,6 +131,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [one ordered writer](one-ordered-writer.md)
 - [what an idle cluster costs](idle-cost.md)
 - [commits in rounds](commit-rounds.md)
+- [one leader for a busy cell, and rounds without timers](one-leader-and-no-timers.md)
 - [the gateway's CPU](the-gateways-cpu.md)
 - [the runtime's polling](the-runtimes-polling.md)
 - [how many shards](how-many-shards.md)

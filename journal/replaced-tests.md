@@ -1850,3 +1850,10 @@ None was run again for this reading.
 
 The rig's `WriteCost` stands for a starved meta node, and was charged when a batch reached the key-value store. Since [every replica buffers its batches](side-files.md), that is no longer while they are applied.
 So it is charged for the same records when a batch is committed to the buffer. The tests, their limits and `HungState` are unchanged. No second model has read this change.
+
+## With one leader and no cadence: not yet read by a second model
+
+- The tests of the cadence went with it. `commit/rounds_test.go` checks what replaces it, and that shared checks of the time are asked after their notices.
+- `TestShardsLeaveAMetaNodeWithAFullDisk` waited for meta-1 to lead a shard, which it need never do under load. It now fills the disk of the node that leads most.
+- `TestAConfirmedRemovalEndsOnlyTheNodeThatWasNamed` removes a running repacker, and failed if that heard of it, and rightly ended, before the script did. It is now stopped before the last recovery, as in the tests beside it.
+- `TestNoPowerCutLosesAWriteOrMakesAFolderLookOld` has frames that are too large for the marks. Those grew from 300 to 1,100 KiB with the limit.
