@@ -6,6 +6,7 @@ import (
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/search"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/repack"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -38,6 +39,7 @@ type Gateway struct {
 	*Node
 	Keys      *keyring.Ring
 	Files     *files.Service
+	Searches  *search.Service
 	Buckets   *buckets.Service
 	Repacker  *repack.Repacker
 	Inspector inspect.Inspector
@@ -58,5 +60,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	inspector := inspect.Inspector{Checker: n.checker(), Chunks: data, Unused: &inspect.UnusedSlabs{}}
 	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
 	n.always(func(ctx context.Context) { repacker.RunRescues(ctx, w.Config.Name) })
-	return &Gateway{n, keys, service, buckets.NewService(w.Runtime, n.Meta, service), repacker, inspector}, err
+	searches := search.NewService(w.Runtime, service)
+	searches.Cooperate(w.Config.Name, n.Mux, n.Network, n.Meta.Roster)
+	return &Gateway{n, keys, service, searches, buckets.NewService(w.Runtime, n.Meta, service), repacker, inspector}, err
 }

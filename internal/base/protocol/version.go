@@ -91,6 +91,9 @@ const (
 	// LineIndexes has repacks write an index for searches into their chunks, and lets rules ask for one.
 	LineIndexes = LiveArchive
 
+	// SharedSearches lets a gateway ask the others for help with a large search.
+	SharedSearches = LiveArchive
+
 	// FormerAccess has a store tell a recovery which keys and nodes had ended in the timeline that it has witnessed.
 	FormerAccess = LiveArchive
 

@@ -6,8 +6,14 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/timeindex"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
 )
+
+// Borrow returns a Snapshot of some extents that another gateway keeps alive. It need not be closed.
+func (s *Service) Borrow(extents []*entry.Extent, size int64, span Range) *Snapshot {
+	return &Snapshot{Info: &catalog.Info{Size: size}, Span: span, fetcher: s.fetcher, version: &version{first: &catalog.Answer{Extents: extents}}, pageEnds: []int64{size}}
+}
 
 // EachExtents visits the extents that have a byte in a range, some at a time and in order.
 func (s *Snapshot) EachExtents(part Range, visit func([]*entry.Extent) error) error {

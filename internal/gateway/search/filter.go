@@ -5,6 +5,7 @@ import (
 	"context"
 	"io"
 	"iter"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/base/lineindex"
@@ -26,10 +27,14 @@ type filter struct {
 	need lineindex.Need
 }
 
-func newFilter(q Query) (*filter, error) {
-	pattern, err := match.Compile(q.Pattern)
-	if err != nil {
-		return nil, err
+func (s *Service) newFilter(q Query) (_ *filter, err error) {
+	pattern, known := s.patterns.Get(q.Pattern)
+	if !known {
+		text := strings.Clone(q.Pattern) // That of a share lies in its message.
+		if pattern, err = match.Compile(text); err != nil {
+			return nil, err
+		}
+		s.patterns.Add(text, pattern)
 	}
 	f := &filter{pattern: pattern, invert: q.Invert, fields: q.Fields, events: files.Always}
 	if q.ByEvent {
@@ -45,6 +50,8 @@ func newFilter(q Query) (*filter, error) {
 }
 
 func (f *filter) byEvent() bool { return f.events != files.Always }
+
+func (f *filter) usesIndex() bool { return !f.need.IsZero() || f.byEvent() }
 
 // lines returns those of some whole lines that the pattern selects.
 func (f *filter) lines(ctx context.Context, text []byte) iter.Seq[match.Line] {

@@ -40,7 +40,7 @@ func play(t *testing.T, shape rig.Shape, seed uint64, script func(*story)) {
 	t.Parallel()
 	rig.Play(t, shape, func(c *rig.Cluster) {
 		a := &author{rand.New(rand.NewPCG(seed, 0)), time.Date(2020, 1, 1, 12, 0, 0, 0, time.UTC)}
-		script(&story{Cluster: c, author: a, service: search.NewService(c.Runtime, c.Files)})
+		script(&story{Cluster: c, author: a, service: c.Searches})
 	})
 }
 
@@ -117,6 +117,35 @@ func (s *story) want(prefix string, all []*modelFile, q search.Query) {
 	s.Check(slices.Equal(got, want), "%s, %+v: %d records for %d, which part at %.300q for %.300q", prefix, q, len(got), len(want), got[same:min(same+1, len(got))], want[same:min(same+1, len(want))])
 }
 
+// addHelpers counts the shares that they do, by whether those are scans.
+func (s *story) addHelpers(shares map[bool]int) {
+	s.AddGateway("gateway-2")
+	s.AddGateway("gateway-3")
+	s.service.ShareEverything()
+	s.Overhear = func(_ string, request, response rpc.Message) {
+		if done, ok := response.(*search.ShareDone); ok && done.Outcome == search.ShareOutcome_SHARE_OUTCOME_DONE {
+			shares[request.(*search.Share).Scan != nil]++
+		}
+	}
+}
+
+func TestASearchDoesWhatItsHelpersFailToDo(t *testing.T) {
+	play(t, rig.Shape{}, 1, func(s *story) {
+		f, shares := &modelFile{key: "out/log"}, map[bool]int{}
+		text := bytes.Repeat(append(bytes.Repeat([]byte("a line of no interest\n"), 10_000), "a rare one\n"...), 150)
+		copy(text[16<<20-100:], bytes.Repeat([]byte("rare"), 400_000)) // This line goes beyond a share.
+		s.write(f, 0, text)
+		s.addHelpers(shares)
+		q := search.Query{Pattern: "rare", Period: files.Always}
+		want := expected([]*modelFile{f}, q)
+		for _, fault := range []func(){func() {}, func() { s.Isolate("gateway-2") }, func() { s.CutPower("gateway-3") }} {
+			fault()
+			s.Check(slices.Equal(s.find("out/", q, math.MaxInt), want), "the answer is wrong after %v", shares)
+			s.Check(shares[true] > 0, "nobody has helped")
+		}
+	})
+}
+
 func TestAnIndexNeverChangesAnAnswer(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -152,7 +181,11 @@ func (s *story) compare(seed uint64) {
 		s.write(in[i], offset, data)
 		s.write(out[i], offset, data)
 	}
-	if seed%2 == 0 {
+	shares := map[bool]int{}
+	if seed%2 == 1 {
+		s.addHelpers(shares)
+		defer func() { s.Check(shares[true] > 10 && shares[false] > 10, "the helpers have done only %v", shares) }()
+	} else {
 		s.Carry = func(_ context.Context, _ string, message rpc.Message) error { // A store forges now and then.
 			if answer, ok := message.(*store.PooledBuffer); ok && len(answer.Frames) > 0 && len(answer.Frames) < 16<<10 && s.IntN(20) == 0 {
 				clear(answer.Frames[s.IntN(len(answer.Frames)):])

@@ -57,7 +57,7 @@ type planner struct {
 func (r *search) plan(s *source, whole span, g grain) ([]span, error) {
 	if whole.From >= whole.To {
 		return nil, nil
-	} else if s.format != nil || r.need.IsZero() && !r.byEvent() && g == joinedBands {
+	} else if s.format != nil || !r.usesIndex() && g == joinedBands {
 		return []span{whole}, nil
 	}
 	p := &planner{sieve: r.sieveFor(s), source: s, grain: g, whole: whole, open: whole.From, closedAt: whole.From}

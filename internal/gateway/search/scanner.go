@@ -134,17 +134,12 @@ func (s *scanner) scanLines(ctx context.Context, text []byte) {
 	}
 	searched := 0
 	for line := range s.filter.lines(ctx, text) {
-		from, m := len(s.lines), Match{Key: s.key, Offset: s.offset + int64(line.From), Line: line.Text, Length: int64(len(line.Text))}
+		m := Match{Key: s.key, Offset: s.offset + int64(line.From), Line: line.Text, Length: int64(len(line.Text))}
 		at, hasFields := s.sieve.read(line.Text)
 		if !hasFields || !s.isTimely(at, m.Offset, s.offset+int64(line.To)) {
 			continue
 		}
-		if m.Length <= longestEncoded {
-			s.lines = s.encode(s.lines, m)
-		} else {
-			s.lines = append(s.lines, m.Line[:min(m.Length, MaxLineBytes)]...)
-		}
-		s.found = append(s.found, found{m.Offset, m.Length, from, len(s.lines), at})
+		s.keep(m, at)
 		if searched = line.To; s.full() {
 			break
 		}
@@ -154,6 +149,16 @@ func (s *scanner) scanLines(ctx context.Context, text []byte) {
 	}
 	s.skip(searched)
 	s.passed = s.offset
+}
+
+func (s *scanner) keep(m Match, at int64) {
+	from := len(s.lines)
+	if m.Length <= longestEncoded {
+		s.lines = s.encode(s.lines, m)
+	} else {
+		s.lines = append(s.lines, m.Line[:min(m.Length, MaxLineBytes)]...)
+	}
+	s.found = append(s.found, found{m.Offset, m.Length, from, len(s.lines), at})
 }
 
 // scanLongLine takes the line that the unread bytes begin, and keeps only its start.

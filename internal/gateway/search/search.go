@@ -12,6 +12,8 @@
 //	context.go  reads the lines around a match
 //	newest.go   takes the place of search.go's order if the newest lines are to come first
 //	shortlist.go keeps those
+//	peers.go    shares plans and segments with the other gateways
+//	help.go     does theirs
 //	core.go     shares the cores between keys, and leaves them to writes
 package search
 
@@ -26,12 +28,16 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/search/match"
 	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 const (
@@ -69,12 +75,16 @@ type Service struct {
 	buffers                      rpc.BufferPool
 	searches, aheadMemory, cores *flow.Limit
 	longLines                    *flow.Limit
+	patterns                     *lru.Cache[string, *match.Pattern]
+	// peers is nil in a service that works alone.
+	peers *peers
 }
 
 // NewService returns a Service that reads through a files.Service.
 func NewService(rt task.Runtime, f *files.Service) *Service {
+	patterns, _ := lru.New[string, *match.Pattern](rememberedPatterns) // It fails only for a size of zero.
 	return &Service{
-		rt: rt, files: f,
+		rt: rt, files: f, patterns: patterns,
 		searches:    flow.NewLimit(rt, flow.Config{Capacity: mostSearches, Queue: 256, Wait: 5 * time.Second}),
 		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: min(aheadBytes, int64(runtime.GOMAXPROCS(0))*32<<20)}),
 		cores:       flow.NewSemaphore(rt, int64(runtime.GOMAXPROCS(0))),
@@ -179,6 +189,9 @@ type search struct {
 	newest                  newestPlace
 	around                  *surroundings
 	readBytes, skippedBytes atomic.Int64
+	// It shares no segment with its helpers before it has read aloneUntil bytes.
+	helpers                    []*roster.Node
+	plannedExtents, aloneUntil atomic.Int64
 	// cutting is the file from which the next segment comes, and queue has the segments that have been started.
 	cutting *source
 	queue   []*segment
@@ -199,12 +212,12 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (outcome Outco
 		return outcome, err
 	}
 	defer permit.Release()
-	f, err := newFilter(q)
+	f, err := s.newFilter(q)
 	if err != nil {
 		return outcome, fmt.Errorf("%w: %w", files.ErrInvalid, err)
 	}
 	ctx, cancel := context.WithCancel(ctx)
-	r := &search{Service: s, Query: q, ctx: ctx, filter: f, width: firstSegments, cutBytes: segmentBytes, borrowed: s.aheadMemory.Claim(key)}
+	r := &search{Service: s, Query: q, ctx: ctx, filter: f, helpers: s.helpers(), width: firstSegments, cutBytes: segmentBytes, borrowed: s.aheadMemory.Claim(key)}
 	defer r.close()
 	defer cancel()
 	report := r.report
@@ -238,7 +251,9 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		if err := keyring.From(r.ctx).Check(r.ctx); err != nil {
 			return false, err
 		}
-		r.adaptTo(s)
+		if s.helper == nil || s.buffer != nil {
+			r.adaptTo(s)
+		}
 		found, passed := s.found, s.passed
 		if most := max(0, min(left, r.LimitPerFile-s.source.reported)); int64(len(found)) > most {
 			found, passed, ended, failure = found[:most], found[most].offset, false, nil
@@ -311,14 +326,14 @@ func (r *search) adaptTo(s *segment) {
 
 // startSegments fills the queue as far as there is memory. Beside many writes it stays short, or other reads would wait behind it.
 func (r *search) startSegments() {
-	for width := max(firstSegments, min(r.width, int(mostSegments/(1+r.restPerWork())))); len(r.queue) < width; {
+	for width := max(firstSegments, min(r.width, int(float64(r.mostSegments())/(1+r.restPerWork())))); len(r.queue) < width; {
 		if r.cutting == nil {
-			if r.cutting = r.sources.next(width); r.cutting == nil {
+			if r.cutting = r.sources.next(min(width, mostSegments)); r.cutting == nil {
 				return
 			}
 		}
 		s := r.cutting.nextSegment(r)
-		if len(r.queue) > 0 && !r.borrowed.TryGrow(s.memoryBytes()) {
+		if s.assign(); len(r.queue) > 0 && !r.borrowed.TryGrow(s.memoryBytes()) {
 			return
 		}
 		if r.cutting.pass(s); s.last {
@@ -329,10 +344,12 @@ func (r *search) startSegments() {
 	}
 }
 
+func (r *search) mostSegments() int { return mostSegments * (1 + len(r.helpers)) }
+
 // dropSegment ends the first segment. The next one moves into the memory that the search owns.
 func (r *search) dropSegment() {
 	r.queue[0].close()
-	r.queue[0], r.width = nil, min(r.width+1, mostSegments)
+	r.queue[0], r.width = nil, min(r.width+1, r.mostSegments())
 	if r.queue = r.queue[1:]; len(r.queue) > 0 {
 		r.borrowed.Shrink(r.queue[0].memoryBytes())
 	}

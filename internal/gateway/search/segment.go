@@ -9,6 +9,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // mostLongLines are held whole at once in a gateway, beside the memory of their segments.
@@ -22,6 +23,11 @@ type segment struct {
 	// The first segment of a span begins with a line. No line of its final one begins at to, and none of any goes beyond limit.
 	first, final bool
 	limit        int64
+	// cut says that the limit may lie within a line.
+	cut bool
+	// helper, unless nil, is to scan it. It counts as work that could be shared until it is first started.
+	helper *roster.Node
+	counts bool
 	// last is set on the segment that closes its source.
 	last bool
 	// lateFormat is set if only the scan has shown the file to be compressed. The segment is then all of the file, and those behind it are void.
@@ -47,6 +53,9 @@ func (s *segment) bufferBytes() int64 {
 }
 
 func (s *segment) memoryBytes() int64 {
+	if s.helper != nil {
+		return 32<<10 + 4*sharedLineBytes
+	}
 	text := s.bufferBytes()
 	bytes := 32<<10 + 2*text + min(encodingGrowth*text, MaxLineBytes) + min(text, mostFound)*bytesPerFound
 	if s.format() != nil {
@@ -61,7 +70,15 @@ func (s *segment) start() {
 		s.releaseBuffers()
 		s.scanner, s.lateFormat, s.met, s.to, s.source.to = scanner{}, s.met, nil, math.MaxInt64, math.MaxInt64
 	}
+	shared, end := s.counts && s.helper != nil, func() {}
+	if s.counts {
+		s.counts, end = false, s.search.peers.begin(s.helper)
+	}
 	s.scanning = task.Start(s.search.rt, func() (ended bool, err error) {
+		defer end()
+		if shared {
+			return s.scanElsewhere(), nil
+		}
 		ended, err = s.scanOn()
 		if name, ok := errors.AsType[compressedError](err); ok && s.format() == nil {
 			s.met, err = formatNamed(string(name))

@@ -109,12 +109,10 @@ func (r *search) open(at stop) (*source, error) {
 	}
 	s := &source{Snapshot: snapshot, key: key, stop: at, size: snapshot.Info.Size}
 	s.ctx, s.abandon = context.WithCancel(r.ctx)
-	grain := joinedBands
-	if r.Newest {
-		grain = wholeChunks
-	}
-	if err = s.narrow(r.ctx, at.within, r.linesIn(snapshot)); err == nil {
-		s.spans, err = r.plan(s, s.whole(), grain)
+	if err = s.narrow(r.ctx, at.within, r.linesIn(snapshot)); err == nil && r.Newest {
+		s.spans, err = r.plan(s, s.whole(), wholeChunks)
+	} else if err == nil {
+		s.spans, err = r.planAnywhere(s)
 	}
 	if err != nil {
 		s.Close()

@@ -5,7 +5,8 @@ import (
 )
 
 // openAheadBytes stops the opening of further files. Large ones have long layouts, and are work enough.
-const openAheadBytes = 256 << 20
+// With an index they are little work, and so only openAheadExtents stops it.
+const openAheadBytes, openAheadExtents = 256 << 20, 4096
 
 // sources is the files of a search, in order.
 type sources struct {
@@ -14,8 +15,8 @@ type sources struct {
 	stops    []stop
 	nextPage *task.Future[page]
 	opening  []opening
-	// openingBytes is the sum of their sizes.
-	openingBytes int64
+	// These add up their sizes and their extents.
+	openingBytes, openingExtents int64
 	// lostTrack says that the pages so far may lack a file.
 	lostTrack bool
 	// err is why there is no next file, unless that is the end.
@@ -55,20 +56,25 @@ func (s *sources) turnPage() error {
 
 func (s *sources) open(at stop) {
 	s.opening = append(s.opening, opening{task.Start(s.search.rt, func() (*source, error) { return s.search.open(at) }), at})
-	s.openingBytes += at.size
+	s.openingBytes, s.openingExtents = s.openingBytes+at.size, s.openingExtents+at.extents
+}
+
+func (s *sources) hasRoom(width int) bool {
+	brief := (s.search.usesIndex() || s.search.Newest) && s.openingExtents < openAheadExtents
+	return len(s.opening) < 2 || len(s.opening) < width && (s.openingBytes < openAheadBytes || brief)
 }
 
 // next returns nil at the end, and from a failure on. It has up to so many files opened at once.
 func (s *sources) next(width int) (next *source) {
 	for next == nil && s.err == nil && !s.exhausted() {
-		switch room := len(s.opening) < 2 || len(s.opening) < width && s.openingBytes < openAheadBytes; {
-		case room && len(s.stops) > 0:
+		switch {
+		case s.hasRoom(width) && len(s.stops) > 0:
 			s.open(s.stops[0])
 			s.stops = s.stops[1:]
 		case len(s.opening) > 0:
 			at := s.opening[0].at
 			next, s.err = s.opening[0].Result()
-			s.opening, s.openingBytes = s.opening[1:], s.openingBytes-at.size
+			s.opening, s.openingBytes, s.openingExtents = s.opening[1:], s.openingBytes-at.size, s.openingExtents-at.extents
 			if s.err == nil && at.hasOwnName() && (next == nil || at.file != 0 && next.Info.File != at.file) {
 				s.err = s.listAgain(at.behind)
 			}
@@ -86,7 +92,7 @@ func (s *sources) listAgain(behind Cursor) error {
 		return err
 	}
 	s.close()
-	s.stops, s.opening, s.openingBytes = nil, nil, 0
+	s.stops, s.opening, s.openingBytes, s.openingExtents = nil, nil, 0, 0
 	s.add(page{last: behind.key, more: true, trail: t})
 	return nil
 }

@@ -27,6 +27,8 @@ var ErrUndecodable = errors.New("the file cannot be decoded")
 
 var errUTF16 = fmt.Errorf("%w: it is in UTF-16, and a search reads UTF-8", ErrUndecodable)
 
+var errCut = errors.New("a line goes on behind the bytes of a share")
+
 // zstdWindowBytes is the most that zstd uses without --long or --ultra.
 const zstdWindowBytes = 8 << 20
 
@@ -136,7 +138,9 @@ func (s *segment) openStored(offset int64) io.Reader {
 	}
 	section := s.source.Section(s.source.ctx, files.Range{From: offset, To: limit})
 	return readerFunc(func(buffer []byte) (int, error) {
-		if offset >= limit {
+		if offset >= limit && s.cut {
+			return 0, errCut
+		} else if offset >= limit {
 			return 0, io.EOF
 		}
 		// Reading decompresses, which is most of the work. Beside writes, that too must leave some cores free.

@@ -24,9 +24,9 @@ const (
 // stop is a file to search.
 type stop struct {
 	// name is its last known key. file is its id, or zero for a link whose file the key may not know.
-	name string
-	file uint64
-	size int64
+	name          string
+	file          uint64
+	size, extents int64
 	// within is set to go on in it, and behind is the place at which the search has passed it.
 	within place
 	behind Cursor
@@ -72,7 +72,7 @@ func (p *page) addStrays(strays []uint64, known map[uint64]*files.ChangedFile) {
 		p.trail.strays = strays[i+1:]
 		s := stop{name: p.last, file: file, behind: Cursor{key: p.last, trail: p.trail.encode()}}
 		if m := known[file]; m != nil {
-			s.name, s.size = m.Key, m.Size
+			s.name, s.size, s.extents = m.Key, m.Size, m.Info.Extents
 		}
 		p.stops = append(p.stops, s)
 	}
@@ -157,7 +157,7 @@ func (p *page) addListed(byKey map[string]files.Listed, period files.Period) {
 	encoded, neighbours := p.trail.encode(), map[uint64]bool{}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		if l := byKey[key]; l.Info.ModifiedAt >= period.Since || l.Info.Guest {
-			p.stops = append(p.stops, stop{name: key, file: l.Info.File, size: l.Size, behind: Cursor{key: key, trail: encoded}})
+			p.stops = append(p.stops, stop{name: key, file: l.Info.File, size: l.Size, extents: l.Info.Extents, behind: Cursor{key: key, trail: encoded}})
 		}
 	}
 	for i := range p.stops {

@@ -34,3 +34,15 @@ func (s *Shard) recheckIndex(file uint64) {
 		s.entries.putUnseen(e)
 	}
 }
+
+// ExtentsWellFormed reports whether some extents could be those of a layout.
+func ExtentsWellFormed(extents []*entry.Extent) bool {
+	end := int64(0)
+	for _, x := range extents {
+		if !chunksWellFormed([]*NewChunk{{Chunk: x.Chunk}}) || x.Offset < end || x.Offset > entry.MaxSize || x.Skip < 0 || x.Length <= 0 || x.Length > x.Chunk.PlainLength()-x.Skip {
+			return false
+		}
+		end = x.End()
+	}
+	return true
+}

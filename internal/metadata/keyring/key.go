@@ -209,7 +209,12 @@ func (c *Context) Value(name any) any {
 // Without returns a context whose work is not confined to its key's buckets. It still
 // counts against that key's share of the gateway.
 func Without(ctx context.Context) context.Context {
-	return With(ctx, &Key{id: string(From(ctx).FlowKey())})
+	return CountingAs(ctx, From(ctx).FlowKey())
+}
+
+// CountingAs is Without for work that another gateway has admitted.
+func CountingAs(ctx context.Context, key flow.Key) context.Context {
+	return With(ctx, &Key{id: string(key)})
 }
 
 // From returns the key that With recorded, or nil.
