@@ -7,7 +7,7 @@ import (
 )
 
 // mostGrams of a conjunction are looked up. Each is a read, and more would rule out little more.
-const mostGrams = 8
+const mostGrams = 5
 
 // Need is what a band must have if one of its lines is to match: all of some keys, and one of each set of choices. Its zero value is nothing.
 type Need struct {

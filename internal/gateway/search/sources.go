@@ -6,7 +6,7 @@ import (
 
 // openAheadBytes stops the opening of further files. Large ones have long layouts, and are work enough.
 // With an index they are little work, and so only openAheadExtents stops it.
-const openAheadBytes, openAheadExtents = 256 << 20, 4096
+const openAheadBytes, openAheadExtents, leastIndexedAhead = 256 << 20, 4096, 32
 
 // sources is the files of a search, in order.
 type sources struct {
@@ -60,8 +60,10 @@ func (s *sources) open(at stop) {
 }
 
 func (s *sources) hasRoom(width int) bool {
-	brief := (s.search.usesIndex() || s.search.Newest) && s.openingExtents < openAheadExtents
-	return len(s.opening) < 2 || len(s.opening) < width && (s.openingBytes < openAheadBytes || brief)
+	if (s.search.usesIndex() || s.search.Newest) && s.openingExtents < openAheadExtents && len(s.opening) < max(width, leastIndexedAhead) {
+		return true
+	}
+	return len(s.opening) < 2 || len(s.opening) < width && s.openingBytes < openAheadBytes
 }
 
 // next returns nil at the end, and from a failure on. It has up to so many files opened at once.
