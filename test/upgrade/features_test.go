@@ -73,6 +73,7 @@ func (a *archive) tryWhatIsNew() {
 	}
 	a.moveAGrowingLog()
 	a.appendBusily()
+	a.appendInRows()
 	_, _ = a.s3().PutBucketCors(a.t.Context(), &s3.PutBucketCorsInput{
 		Bucket: new("tried"), CORSConfiguration: &types.CORSConfiguration{CORSRules: []types.CORSRule{{AllowedMethods: []string{"PUT"}, AllowedOrigins: []string{"https://a.example"}}}},
 	})
