@@ -26,22 +26,15 @@ func OpenPinned(path string) (PinnedDir, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened, err := dir.spare.Stat()
-	if err != nil {
-		return nil, errors.Join(err, dir.spare.Close())
-	}
-	return pinnedDir{dir, opened}, nil
+	return pinnedDir{dir}, nil
 }
 
-type pinnedDir struct {
-	dir    openDir
-	opened fs.FileInfo
-}
+type pinnedDir struct{ dir openDir }
 
 // Check leaves a path that leads nowhere to the call itself.
 func (d pinnedDir) Check() error {
 	path := string(d.dir.systemDir)
-	if found, err := os.Stat(path); err == nil && !os.SameFile(found, d.opened) {
+	if found, err := os.Stat(path); err == nil && !os.SameFile(found, d.dir.opened) {
 		return &fs.PathError{Op: "use", Path: path, Err: ErrOtherDirectory}
 	}
 	return nil
@@ -99,10 +92,13 @@ func (d pinnedDir) Stat(name string) (Info, error) {
 
 // Space fails too, so that files which are still open take no more appends.
 func (d pinnedDir) Space() (Space, error) {
-	if err := d.Check(); err != nil {
+	path := string(d.dir.systemDir)
+	if found, err := os.Stat(path); err != nil {
 		return Space{}, err
+	} else if !os.SameFile(found, d.dir.opened) {
+		return Space{}, &fs.PathError{Op: "use", Path: path, Err: ErrOtherDirectory}
 	}
-	return d.dir.Space()
+	return spaceOf(d.dir.spare)
 }
 
 // Sync goes to the pinned directory. An error would count as a failed fsync.

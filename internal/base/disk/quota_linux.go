@@ -20,14 +20,11 @@ type quota struct {
 	_                                 [6]uint64
 }
 
+var quotaOwners = []struct{ kind, id int }{{userQuota, os.Geteuid()}, {groupQuota, os.Getegid()}}
+
 // withinQuotas cuts a disk's space down to what this process's user and group may have of it. Statfs shows only a project's quota.
-func withinQuotas(path string, space Space) Space {
-	folder, err := unix.Open(path, unix.O_PATH|unix.O_CLOEXEC, 0)
-	if err != nil {
-		return space
-	}
-	defer unix.Close(folder)
-	for _, owner := range []struct{ kind, id int }{{userQuota, os.Geteuid()}, {groupQuota, os.Getegid()}} {
+func withinQuotas(folder int, space Space) Space {
+	for _, owner := range quotaOwners {
 		var answer quota
 		// Asking for a quota waits for a frozen file system, even one that has none. Asking for the format does not.
 		if answer.ask(folder, getQuotaFormat, owner.kind, 0) && answer.ask(folder, getQuota, owner.kind, owner.id) {

@@ -5,6 +5,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -23,14 +25,22 @@ func open(path string) (openDir, error) {
 		return openDir{}, err
 	}
 	spare, err := os.Open(path)
-	return openDir{systemDir(path), spare}, err
+	if err != nil {
+		return openDir{}, err
+	}
+	opened, err := spare.Stat()
+	if err != nil {
+		return openDir{}, errors.Join(err, spare.Close())
+	}
+	return openDir{systemDir(path), spare, opened}, nil
 }
 
 // openDir keeps a descriptor of its directory, so that Sync needs no free one.
 // Its callers must take every error of Sync for a failed fsync.
 type openDir struct {
 	systemDir
-	spare *os.File
+	spare  *os.File
+	opened fs.FileInfo
 }
 
 func (d openDir) Sync() error {
@@ -113,7 +123,7 @@ func (d systemDir) open(name string, flags int) (File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return systemFile{file}, nil
+	return systemFile{file, new(atomic.Pointer[fs.FileInfo])}, nil
 }
 
 func (d systemDir) List() ([]string, error) {
@@ -151,21 +161,50 @@ func (d systemDir) Sync() error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
-func (d systemDir) Space() (Space, error) {
-	var status syscall.Statfs_t
-	if err := syscall.Statfs(string(d), &status); err != nil {
-		return Space{}, &fs.PathError{Op: "statfs", Path: string(d), Err: err}
+// Space needs no free descriptor while the path leads to the directory that was opened.
+func (d openDir) Space() (Space, error) {
+	found, err := os.Stat(string(d.systemDir))
+	if err != nil {
+		return Space{}, err
+	} else if os.SameFile(found, d.opened) {
+		return spaceOf(d.spare)
 	}
-	blockBytes := blockBytesOf(&status)
-	return withinQuotas(string(d), Space{TotalBytes: int64(status.Blocks * blockBytes), FreeBytes: int64(status.Bavail * blockBytes)}), nil
+	directory, err := os.Open(string(d.systemDir))
+	if err != nil {
+		return Space{}, err
+	}
+	defer directory.Close()
+	return spaceOf(directory)
 }
 
-type systemFile struct{ *os.File }
+func spaceOf(directory *os.File) (Space, error) {
+	defer runtime.KeepAlive(directory)
+	var status syscall.Statfs_t
+	descriptor := int(directory.Fd())
+	if err := syscall.Fstatfs(descriptor, &status); err != nil {
+		return Space{}, &fs.PathError{Op: "statfs", Path: directory.Name(), Err: err}
+	}
+	blockBytes := blockBytesOf(&status)
+	return withinQuotas(descriptor, Space{TotalBytes: int64(status.Blocks * blockBytes), FreeBytes: int64(status.Bavail * blockBytes)}), nil
+}
+
+type systemFile struct {
+	*os.File
+	// identity spares Replaced one of its two system calls. A store asks that for each append and each read.
+	identity *atomic.Pointer[fs.FileInfo]
+}
 
 func (f systemFile) Replaced() bool {
-	open, openErr := f.Stat()
-	named, namedErr := os.Stat(f.Name())
-	return openErr == nil && namedErr == nil && !os.SameFile(open, named)
+	named, err := os.Stat(f.Name())
+	if known := f.identity.Load(); err != nil || known != nil && os.SameFile(*known, named) {
+		return false
+	}
+	open, err := f.Stat()
+	if err != nil {
+		return false
+	}
+	f.identity.Store(&open)
+	return !os.SameFile(open, named)
 }
 
 // writeZeros stands in for Punch where the file system has no holes.

@@ -8,4 +8,4 @@ func (f systemFile) Punch(offset, length int64) error { return f.writeZeros(offs
 
 func blockBytesOf(status *syscall.Statfs_t) uint64 { return uint64(status.Bsize) }
 
-func withinQuotas(_ string, space Space) Space { return space }
+func withinQuotas(_ int, space Space) Space { return space }
