@@ -140,6 +140,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [its hot path](the-gateways-hot-path.md)
 - [rows of requests, the pace, and what a surge is](rows-of-requests.md)
 - [appends as rows](appends-as-rows.md)
+- [the batch as the unit: results as rows, short rows, brief witnesses](the-batch-as-the-unit.md)
 - [applying for a quarter of an hour](applying-for-long.md)
 
 ## Operating it
