@@ -26,6 +26,9 @@ const (
 
 	// The buffers of a host hold about this many times the bytes of a segment.
 	bufferedSegments = 2
+	// For each byte that a checkpoint writes anew, the log grows by logPerRewritten until the next. But it is kept
+	// in memory and applied again after a restart, so it grows to no more than mostStretch segments.
+	logPerRewritten, mostStretch = 2, 3
 	// To step over a deleted key costs a scan about as much as to drain this many bytes.
 	skippedKeyBytes = 8
 )
@@ -61,7 +64,15 @@ func (b *replicaBuffer) steady() bool {
 
 // share is how much the buffer may hold before it is due.
 func (b *replicaBuffer) share() int {
-	return max(int(bufferedSegments*b.host.config.SegmentBytes)/max(len(b.host.allGroups()), 1), b.backlog().Rewritten)
+	return max(int(bufferedSegments*b.host.config.SegmentBytes)/max(len(b.host.allGroups()), 1), (logPerRewritten+1)*b.backlog().Rewritten)
+}
+
+// stretchedSegmentBytes is how far the log should grow until the next checkpoint, for what each of those writes anew.
+func (h *Host) stretchedSegmentBytes() (bytes int64) {
+	for _, g := range h.allGroups() {
+		bytes += logPerRewritten * int64(g.applier.buffer.backlog().Rewritten)
+	}
+	return min(bytes, mostStretch*h.config.SegmentBytes)
 }
 
 func (b *replicaBuffer) bytes() int { return b.Bytes() + b.backlog().Bytes }

@@ -112,6 +112,7 @@ func (h *Host) runCheckpoints(ctx context.Context) {
 		for i, g := range groups {
 			g.do(func() { g.flushed = stored[i] })
 		}
+		h.wal.Stretch(h.stretchedSegmentBytes())
 		h.wal.Rotate()
 	}
 }

@@ -57,6 +57,7 @@ type Log[W any] struct {
 
 	wake, full   task.Signal
 	reportedFull bool
+	stretchedTo  atomic.Int64
 	// submitted is set if a write was queued since the last Flush.
 	submitted atomic.Bool
 	writing   atomic.Bool
@@ -114,6 +115,9 @@ func (l *Log[W]) Flush() bool {
 // Writing reports whether a group commit or a checkpoint is under way.
 func (l *Log[W]) Writing() bool { return l.writing.Load() }
 
+// Stretch lets segments grow to so many bytes before they are full, if that is more than Config.SegmentBytes.
+func (l *Log[W]) Stretch(bytes int64) { l.stretchedTo.Store(bytes) }
+
 // Full is notified once for each segment that fills up. The segment goes on growing until Rotate.
 func (l *Log[W]) Full() task.Signal { return l.full }
 
@@ -148,7 +152,7 @@ func (l *Log[W]) Run(ctx context.Context) error {
 			}
 			l.segment, l.reportedFull = next, false
 		}
-		if !l.reportedFull && l.segment.sizeBytes-l.segment.checkpointBytes >= l.config.SegmentBytes {
+		if !l.reportedFull && l.segment.sizeBytes-l.segment.checkpointBytes >= max(l.config.SegmentBytes, l.stretchedTo.Load()) {
 			l.reportedFull = true
 			l.full.Notify()
 		}
