@@ -26,6 +26,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [reader leases](reader-leases.md)
 - [a store's restart](restart-closes-growing-copies.md)
 - [compression](compression.md)
+- [staging records against a primer](primed-staging.md)
 - [stripes](stripes.md)
 - [anti-entropy](tallies.md)
 - [a full cluster](a-full-cluster.md)

@@ -40,12 +40,17 @@ const (
 	acrossCells = `lost between cells`
 	// Nor this, which sends one to TestWrongFolders.
 	withAMount = `lost with a mount`
+	// Nor this, which sends one to TestPriming.
+	withAPrimer = `lost with a primer`
 	// Only TestTrash and TestUpgrading can find this.
 	wrongTrash = `the trash (lacks|has too much|keeps|gave back|does not give up)`
 )
 
 func plantedBugs() []plantedBug {
 	return []plantedBug{
+		{"only the first slab that needs a primer gets it", lostBytes + `|` + withAPrimer, []edit{
+			{"storage/chunks/primers.go", "]; !known {\n\t\t\t\toffset", "]; !known && !s.client.primers.Contains(r.Primer.Hash) {\n\t\t\t\toffset"},
+		}},
 		{"the trash takes a file's extents, but not their holds", lostBytes + `|no file is left|` + wrongTrash, []edit{
 			{"metadata/catalog/trash.go", "clearLayout(from)", ""},
 		}},
@@ -313,6 +318,8 @@ func TestPlantedBugs(t *testing.T) {
 				test = "TestCells$"
 			} else if strings.Contains(bug.caughtAs, withAMount) {
 				test = "TestWrongFolders$"
+			} else if strings.Contains(bug.caughtAs, withAPrimer) {
+				test = "TestPriming$"
 			} else if strings.Contains(bug.caughtAs, wrongTrash) {
 				test = "TestTrash$"
 			} else if i >= len(plantedBugs())+len(plantedOutageBugs()) {

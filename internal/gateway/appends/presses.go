@@ -25,7 +25,7 @@ const (
 	// Of a large batch only one write in up to widestStride is looked at, which also spreads a sample over more files.
 	leastLooks, widestStride = 16, 8
 
-	// mostOwners bounds the presses, of 110 kB each, and the samples. So training takes at most a few percent of a core.
+	// mostOwners bounds the presses, of 110 kB each, and the samples. So training takes at most a tenth of a core.
 	// Each place that becomes free goes to the next write's owner, and so most go to those who write most.
 	mostOwners = 256
 )

@@ -72,6 +72,34 @@ func TestABusyKeysAppendsAreStagedPrimedAmongPlainOnes(t *testing.T) {
 	})
 }
 
+func TestIngestedRecordsGetZstdWhereTheyHaveNoPrimer(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const name = "default/shipped"
+		ctx := context.Background()
+		c.Must(c.Repacker.Pause(ctx))
+		by, err := c.Files.CurrentIngest(ctx, "default")
+		c.Must(err)
+		var want []byte
+		for range 2 {
+			batch := []files.Append{{Name: name, Ingest: by, Data: c.LogRecord(1000)}, {Name: name, Ingest: by, Data: c.LogRecord(5000)}, {Name: name, Ingest: by, Data: c.LogRecord(300_000)}}
+			for i, result := range c.Files.AppendAll(ctx, batch) {
+				c.Must(result.Err)
+				want = append(want, batch[i].Data...)
+			}
+			c.Prime()
+		}
+		var forms []string
+		for _, x := range c.Extents(name) {
+			primer, err := c.Inspector.Chunks.PrimerOf(ctx, x)
+			c.Must(err)
+			forms = append(forms, map[[2]bool]string{{false, false}: "plain", {true, false}: "zstd", {true, true}: "primed"}[[2]bool{x.Chunk.Compression != nil, primer != nil}])
+		}
+		c.Check(slices.Equal(forms, []string{"plain", "zstd", "zstd", "primed", "primed", "zstd"}), "the extents are %v", forms)
+		c.Check(bytes.Equal(readElsewhere(c, "gateway-2", name), want), "the file is wrong")
+	})
+}
+
 func TestAHedgedWriteTakesItsPrimerToTheNewSlab(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 6}, func(c *rig.Cluster) {

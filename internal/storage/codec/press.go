@@ -26,7 +26,7 @@ type Press struct {
 	encoder *primed.Encoder
 }
 
-// NewPress returns the Press that suits some records best, or nil if none pays. Its primer has text of theirs. It takes about 2 ms for 80 KiB.
+// NewPress returns the Press that suits some records best, or nil if none pays. Its primer has text of theirs. It takes about 3 ms for 80 KiB.
 func NewPress(records [][]byte) (best *Press) {
 	scratch := scratches.Get().(*primed.Scratch)
 	defer scratches.Put(scratch)
