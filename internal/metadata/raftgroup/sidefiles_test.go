@@ -62,7 +62,7 @@ func withShards(c *cluster) *notes {
 			if group == theGroup {
 				n.machines++
 			}
-			return shard{catalog.NewShard(catalog.Settings{Shard: 1, Shards: 1}, state)}
+			return shard{catalog.NewShard(catalog.Settings{Shard: 1, Shards: 1, Granularity: time.Minute}, state)}
 		}
 	}
 	for _, n := range c.nodes {
@@ -206,9 +206,28 @@ func (b steppingBatch) Commit() {
 	b.step("go on after a commit")
 }
 
+func TestReceiptsOutlastACrashAtEveryStepOfACheckpoint(t *testing.T) {
+	crashAtEveryStep(t, []string{
+		"create receipts", "write receipts", "sync receipts", "remove receipts", "create receipts-index", "write receipts-index", "sync receipts-index",
+		"remove receipts-index", "sync the folder", "commit to the store", "go on after a commit", "flush the store", "rename log",
+	}, func(m *notes) {
+		m.add(100)
+		m.adoptSideFiles()
+		m.pass(time.Second, 700, 1)
+		m.pass(3*time.Minute, 30, 700, 1)
+		m.repeatAll()
+		m.pass(3*time.Minute, 1, 200, 700)
+		m.sleep(15 * time.Second)
+		m.repeatAll()
+		m.step = nil
+		m.crash(m.nodes[0])
+		m.repeatAll()
+	})
+}
+
 // The only replica has nobody to catch up from. It crashes at one step after another, and once more soon after the start. Either
 // its store has just flushed itself and the disk loses what was not synced, or the disk keeps all and the store loses what it may.
-func TestReceiptsOutlastACrashAtEveryStepOfACheckpoint(t *testing.T) {
+func crashAtEveryStep(t *testing.T, wantedSteps []string, play func(*notes)) {
 	rig.SkipUnderRaceDetector(t)
 	t.Parallel()
 	crashedAt := map[string]bool{}
@@ -230,25 +249,12 @@ func TestReceiptsOutlastACrashAtEveryStepOfACheckpoint(t *testing.T) {
 				c.world.After(0, func() { c.crash(n) })
 				task.Sleep(context.Background(), n.process, time.Hour)
 			}
-			m.add(100)
-			m.adoptSideFiles()
-			m.pass(time.Second, 700, 1)
-			m.pass(3*time.Minute, 30, 700, 1)
-			m.repeatAll()
-			m.pass(3*time.Minute, 1, 200, 700)
-			c.sleep(15 * time.Second)
-			m.repeatAll()
-			m.step = nil
-			c.crash(c.nodes[0])
-			m.repeatAll()
+			play(m)
 		}); err != nil {
 			t.Fatalf("a crash at step %d: %v", at, err)
 		}
 	}
-	for _, what := range []string{
-		"create receipts", "write receipts", "sync receipts", "remove receipts", "create receipts-index", "write receipts-index", "sync receipts-index",
-		"remove receipts-index", "sync the folder", "commit to the store", "go on after a commit", "flush the store", "rename log",
-	} {
+	for _, what := range wantedSteps {
 		if !crashedAt[what] {
 			t.Errorf("no crash came before the step %q", what)
 		}
