@@ -15,7 +15,7 @@ Nearly all of it was for records that live half a minute: an entry that the next
 | **Images as large values in Pebble** | No side files, and atomic | Pebble compresses and compacts 40 to 80 bytes an append that the next checkpoint deletes. Not built |
 | **A cache under the one path** (chosen) | below | It opens a record into an `Entry` and closes it again, once for each file and write-back |
 
-The checks of `judge` were never the cost: they take about 0.3 µs once their records are in the CPU's cache. So the second path could save about that much for each replica, and no more.
+The checks of `judge` are a small part of the cost. By the profile below, a second path might save 1 to 1.5 µs more for each replica, mostly by never making a `Change` or an `Entry`. That is an estimate.
 
 ## How it works
 
@@ -31,12 +31,18 @@ The records are Go objects with five pointers, and not memory outside the heap. 
 
 ## What each change gains
 
-`BenchmarkApply`, on a machine that others kept busy, in µs for each append and its repack:
+`BenchmarkApply`, in µs of one replica for each append. That includes its receipt, its repack, the collector and the creation of 80,000 files.
+Others kept the machine busy, and its cores are hyperthreads, so only figures in one row can be compared.
 
-| | leader | follower |
+| | cold | hot |
 |---|--:|--:|
-| before | 9.7 | 7.3 |
-| hot files, with receipts still in Pebble | 5.3 | 4.2 |
+| a leader, receipts in Pebble, one run each | 9.7 | 5.3 |
+| a follower, likewise | 7.3 | 4.2 |
+| a leader, receipts in side files and chunks compressed, taking turns at a load of 57 | 8.8, 7.6, 7.7 | 5.0, 4.6, 5.4 |
+| bytes allocated in those runs | 1,405 | 760 |
+
+**The prototype's 1.1 µs was missed.** What remains has no peak. Of 4.2 µs in one profile, the collector took 0.5, the receipt 0.45, the swap 0.45, laying the extent 0.4, decoding the row 0.4,
+finding the name 0.4, writing back 0.35, checkpoints 0.3, opening the entry 0.25, and Pebble's background work 0.1.
 
 A swap takes 0.37 µs for each of 2,000 compressed extents, and about 12 µs by itself (`BenchmarkSwap`). So it needs no path of its own either.
 
@@ -58,7 +64,8 @@ With files hot, a fifth of what a meta node allocated was extents that it decode
 
 `TestHotAndColdReplicasAgree` gives each log entry to a cold replica, to one that is always hot, and to one that changes its limits, writes back and restarts from its image at random.
 It compares results, stores, and the answers of old snapshots. Every kind of command and query is made up from its descriptor, so a new one is tried at once. The scripts in `testdata` run on the same three.
-The simulation's meta nodes are always, sometimes and never hot in turn.
+The simulation's meta nodes are always, sometimes and never hot in turn, and `raftgroup` crashes a lone replica at every step of a checkpoint.
+A real cluster took 20,000 appends a second while all its meta nodes were killed three times, and single ones twice. No answer was wrong, and a node without its images refused to start.
 
 | planted bug | seeds of 24 that found it |
 |---|--:|
@@ -73,5 +80,6 @@ The simulation's meta nodes are always, sometimes and never hot in turn.
 
 ## Left
 
+- The table's limit leaves out what open snapshots keep alive: one copy of each file that changes while a snapshot is open.
 - An image is whole, and not incremental. It grows with the hot files, and the drains become rarer as it does.
 - A swap still decodes its extents into 350 bytes each. To skim them would need a second digester and a second way to lose bytes.
