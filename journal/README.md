@@ -66,6 +66,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [S3's settings, and its everyday tools](s3-settings.md)
 - [reading by time](reading-by-time.md)
 - [searching](search.md)
+- [an index of lines](line-index.md)
 - [searching shipped lines and compressed files](searching-envelopes.md)
 - [syncing folders](sync.md)
 - [a typed name is one file or one folder](one-name.md)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"math"
@@ -294,6 +295,39 @@ func TestCompressedFilesAndLongLinesTakeEveryOption(t *testing.T) {
 				q.Period = files.Always
 			}
 			s.want("in/", []*modelFile{plain, packed}, q)
+		}
+	})
+}
+
+func TestTheNewestLinesGoOnWithoutAFileThatCannotBeSearched(t *testing.T) {
+	play(t, rig.Shape{}, 1, func(s *story) {
+		sound := &modelFile{key: "in/b"}
+		s.write(sound, 0, s.lines(2000))
+		s.Must(s.Append("default/in/a", []byte("\xff\xfeU\x00T\x00F\x00")))
+		s.Must(s.Append("default/in/c", []byte("\x1f\x8b\x08 damaged, and long enough to have a header")))
+		q := search.Query{Bucket: "default", Prefix: "in/", Period: files.Always, Newest: true, Limit: math.MaxInt64, LimitPerFile: math.MaxInt64, Encode: encode}
+		for range 2 {
+			_, err := s.service.Search(context.Background(), q, &collector{})
+			failure, ok := errors.AsType[*search.FileError](err)
+			s.Check(ok && errors.Is(err, search.ErrUndecodable), "the search gave %v", err)
+			q.After = failure.Skip()
+		}
+		s.want("in/", []*modelFile{sound}, q)
+		q.Newest = false
+		_, err := s.service.Search(context.Background(), q, &collector{})
+		s.Check(errors.Is(err, files.ErrInvalid), "a cursor of another order gave %v", err)
+	})
+}
+
+func TestALifecycleLeavesTheRulesAboutIndexes(t *testing.T) {
+	play(t, rig.Shape{}, 1, func(s *story) {
+		s.rule(true)
+		for _, prefix := range []string{"out/", "in/"} {
+			lifecycle := []*entry.Rule{{Bucket: "default", Prefix: prefix, ColdAfter: int64(time.Hour)}}
+			s.Must(s.Buckets.SetRules(context.Background(), buckets.Call{Bucket: "default", KeepsNever: true}, lifecycle))
+			rules, err := s.Buckets.Rules(context.Background(), "default")
+			set := &entry.RuleSet{Rules: rules}
+			s.Check(err == nil && set.IndexRule("default/in/log").GetIndex() && set.IndexRule("default/out/log") == nil && set.ColdAfter("default/"+prefix) == int64(time.Hour), "the rules are %v: %v", rules, err)
 		}
 	})
 }

@@ -1,0 +1,91 @@
+package search
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"fernhill.example/quarry/internal/base/logline"
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+// Query says what to look for, and where.
+type Query struct {
+	Bucket, Prefix, Pattern string
+	Period                  files.Period
+	After                   Cursor
+	// File, unless zero, is the id of the only file to search. It need not have the prefix.
+	File uint64
+	// These are the most matches to report. Those of a file are counted across cursors.
+	Limit, LimitPerFile int64
+	// Invert selects the lines that the pattern does not match. A line must have the Fields in any case.
+	Invert bool
+	Fields []logline.Field
+	// ByEvent has a line's own time decide whether it is of the Period.
+	ByEvent bool
+	// Newest reports the lines of all files by their own times, or else by their commits, from the newest on.
+	Newest bool
+	// So many lines around each match are reported too. They count against no limit.
+	ContextBefore, ContextAfter int64
+	Encode                      Encoder
+}
+
+// mostFields bounds the work for each line.
+const mostFields, mostFieldBytes = 16, 4 << 10
+
+func (q Query) hasContext() bool { return q.ContextBefore > 0 || q.ContextAfter > 0 }
+
+func (q Query) check() error {
+	unfit := func(f logline.Field) bool {
+		return f.Name == "" || f.Value == "" || len(f.Name)+len(f.Value) > mostFieldBytes || strings.Count(f.Name, ".") > logline.MaxNameDots
+	}
+	var flaw string
+	switch {
+	case min(q.Limit, q.LimitPerFile) < 1:
+		flaw = "a limit is at least 1"
+	case min(q.ContextBefore, q.ContextAfter) < 0 || max(q.ContextBefore, q.ContextAfter) > MaxContext:
+		flaw = fmt.Sprintf("a context is at most %d lines", MaxContext)
+	case len(q.Fields) > mostFields || slices.ContainsFunc(q.Fields, unfit):
+		flaw = fmt.Sprintf("a search takes up to %d fields, each as NAME=VALUE with neither empty, in at most %d bytes and with at most %d dots in its name", mostFields, mostFieldBytes, logline.MaxNameDots)
+	case q.Newest && (q.hasContext() || q.LimitPerFile != math.MaxInt64):
+		flaw = "the newest lines of all files come without context, and without a limit for each file"
+	case !q.Newest && (q.After.newest != "" || q.After.key != "" && q.File == 0 && !strings.HasPrefix(q.After.key, q.Prefix)):
+		return errCursor
+	default:
+		return q.Period.Check()
+	}
+	return fmt.Errorf("%w: %s", files.ErrInvalid, flaw)
+}
+
+// Outcome is how far a search has come.
+type Outcome struct {
+	// Done says that it has come to the end. If not, with or without an error, it can go on from the last cursor that it passed.
+	Done bool
+	// ReadBytes counts the files' bytes that were scanned, and SkippedBytes those that indexes have ruled out.
+	ReadBytes, SkippedBytes int64
+}
+
+// Encoder appends the record of a match. Segments call it at once, since one core could not encode all that they find.
+type Encoder func([]byte, Match) []byte
+
+// Match is a matching line.
+type Match struct {
+	Key    string
+	Offset int64
+	// Line has the first MaxLineBytes of the line's Length.
+	Line   []byte
+	Length int64
+	// Context is set on a line that only stands near a match. In a search with such lines, Apart is set on one that follows a gap.
+	Context, Apart bool
+}
+
+// Sink takes what a search finds, in its order.
+type Sink interface {
+	// Begin is called first, once the query has proved valid.
+	Begin() error
+	// Match must not keep the record.
+	Match(record []byte) error
+	// Passed says that the matches so far are exactly those before a cursor.
+	Passed(Cursor) error
+}
