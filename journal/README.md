@@ -105,6 +105,8 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [cheaper commits](cheaper-commits.md)
 - [cheaper applying](cheaper-applying.md)
 - [hot files](hot-files.md)
+- [receipts in side files](side-files.md)
+- [a follower's lag in applying](followers-lag.md)
 - [the parts of a shard](shard-parts.md)
 - [the stall at each checkpoint](the-stall-at-each-checkpoint.md)
 - [the stall at 210 seconds](the-stall-at-210-seconds.md)

@@ -181,7 +181,7 @@ func (a *archive) serveWithout(absent []string) {
 // wantRefusedBy holds that the old program, which could misread the folders, leaves them as they are.
 func (a *archive) wantRefusedBy(old string) {
 	complaint := "written by a newer Quarry"
-	if old == testcluster.ReleaseOfVersion9(a.t) { // Its folders have the present format.
+	if old == testcluster.ReleaseOfVersion9(a.t) { // It looks at the cluster's version first.
 		complaint = "this program is too old"
 	}
 	for _, node := range a.Nodes {

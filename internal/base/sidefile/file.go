@@ -34,8 +34,8 @@ type File struct {
 	file       disk.File
 	bytes      int64
 	// unwritten are the last of those bytes.
-	unwritten []byte
-	unsynced  bool
+	unwritten          []byte
+	unsynced, finished bool
 }
 
 // Bytes is the offset of the next block.
@@ -82,6 +82,17 @@ func (f *File) sync() error {
 	}
 	f.unwritten, f.unsynced = nil, false
 	return f.file.Sync()
+}
+
+// Finish says that this process will neither read nor write the file again. The next Save then frees its descriptor.
+func (f *File) Finish() { f.finished = true }
+
+func (f *File) close() error {
+	file := f.file
+	if f.file = nil; file == nil {
+		return nil
+	}
+	return file.Close()
 }
 
 // Damaged returns the error for a file whose content makes no sense.

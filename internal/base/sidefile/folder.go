@@ -90,7 +90,10 @@ func (f *Folder) Save(saves ...Save) (list []byte, obsolete []*File, err error) 
 	}
 	all := make([]listed, len(needed))
 	for i, file := range needed {
-		if err := file.sync(); err != nil {
+		if err = file.sync(); err == nil && file.finished {
+			err = file.close()
+		}
+		if err != nil {
 			return nil, nil, err
 		}
 		all[i] = listed{file.kind, file.id, file.bytes, file.Note}
@@ -122,7 +125,7 @@ func (f *Folder) Close() error { return Close(f.Abandon()) }
 // Close closes files, and leaves them on the disk.
 func Close(files []*File) (err error) {
 	for _, file := range files {
-		err = errors.Join(err, file.file.Close())
+		err = errors.Join(err, file.close())
 	}
 	return err
 }

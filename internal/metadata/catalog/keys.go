@@ -95,8 +95,8 @@ func (s space) end() []byte { return []byte{byte(s) + 1} }
 // number returns the i'th number of a key.
 func number(key []byte, i int) uint64 { return binary.BigEndian.Uint64(key[1+8*i:]) }
 
-// FirstReceiptKey is where the receipts begin, behind all other keys. They are most of what
-// a shard writes, and never change, so a store does well to keep them in files of their own.
+// FirstReceiptKey is where the receipts begin, behind all other keys. They come in bulk, with a snapshot or
+// before protocol.SideFiles, and never change, so a store does well to keep them in files of their own.
 func FirstReceiptKey() []byte { return receiptSpace.key() }
 
 func bindingKey(name string) []byte { return appendBindingKey(make([]byte, 0, 1+len(name)), name) }

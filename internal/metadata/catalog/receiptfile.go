@@ -120,6 +120,7 @@ func (l *indexLayer) save(folder *sidefile.Folder, kind string) error {
 		return err
 	}
 	l.file.savedLayer, file.Note = file, binary.LittleEndian.AppendUint32(nil, uint32(len(l.slots)))
+	defer file.Finish()
 	var block []byte
 	write := func(numbers any) (err error) {
 		if block, err = binary.Append(block[:0], binary.LittleEndian, numbers); err != nil {
@@ -163,6 +164,7 @@ func openLayer(pages, saved *sidefile.File) (l *indexLayer, err error) {
 
 func (l *indexLayer) load(saved *sidefile.File) error {
 	defer runtime.KeepAlive(l.memory)
+	defer saved.Finish()
 	rest := l.slots
 	return saved.Blocks(0, saved.Bytes(), func(block []byte, _ int64) (err error) {
 		if l.file.ends == nil {
