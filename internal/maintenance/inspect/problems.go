@@ -36,18 +36,7 @@ func (o observation) problems() []Problem {
 	accounts := o.withFollowers(leaders)
 	for i, node := range o.roster.Nodes {
 		report := o.reports[i]
-		behind, outrun := 0, 0
-		for group, leader := range accounts {
-			// For a moment after a quick restart, a leader still goes by what the node's last incarnation said.
-			// So the node must say so too. On an empty disk, it may have no replica yet.
-			confirmed := slices.ContainsFunc(report.GetGroups(), func(own *GroupReport) bool { return own.Group == group && !own.Unconfirmed })
-			if slices.Contains(leader.Voters, node.Id) && (!confirmed || !slices.Contains(leader.CaughtUp, node.Id)) {
-				behind++
-			}
-			if slices.Contains(leader.Outrun, node.Id) {
-				outrun++
-			}
-		}
+		behind, outrun := lag(node, report, accounts)
 		switch {
 		case report == nil && mismatches[node.Name] != "": // It is not down, and must not be replaced.
 		case report == nil && slices.Contains(awayZones, node.Zone): // Its zone is named for it.
@@ -97,6 +86,22 @@ func (o observation) problems() []Problem {
 		}
 	}
 	return append(problems, o.slowDiskProblems()...)
+}
+
+// lag counts the groups in which a voter is behind, and those in which it cannot catch up.
+func lag(node *roster.Node, report *Report, accounts map[uint32]*GroupReport) (behind, outrun int) {
+	for group, leader := range accounts {
+		// For a moment after a quick restart, a leader still goes by what the node's last incarnation said.
+		// So the node must say so too. On an empty disk, it may have no replica yet.
+		confirmed := slices.ContainsFunc(report.GetGroups(), func(own *GroupReport) bool { return own.Group == group && !own.Unconfirmed })
+		if slices.Contains(leader.Voters, node.Id) && (!confirmed || !slices.Contains(leader.CaughtUp, node.Id)) {
+			behind++
+		}
+		if slices.Contains(leader.Outrun, node.Id) {
+			outrun++
+		}
+	}
+	return behind, outrun
 }
 
 // withFollowers adds a follower's list of voters for each group whose leader has not reported, as when it changed

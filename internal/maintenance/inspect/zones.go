@@ -36,7 +36,7 @@ func (o observation) zones() *client.ZonesStatus {
 		status.Gaps = append(status.Gaps, fmt.Sprintf("One zone has too much of %d slabs, %d metadata groups and %d of their panels.", status.BoundSlabs, status.BoundGroups, status.BoundPanels))
 	}
 	if scans.UnderReplicatedSlabs > 0 || o.lacksStoreOrMetaNode() {
-		status.Gaps = append(status.Gaps, "Some stores or meta nodes are down, or some slabs lack a copy, so the loss of a zone would be a further fault.")
+		status.Gaps = append(status.Gaps, "Some stores or meta nodes are down, behind or without their disks, or some slabs lack a copy, so the loss of a zone would be a further fault.")
 	}
 	if scans.ZonesUnchecked || unsurveyed > 0 || len(Leaders(o.reports)) < len(o.roster.Groups) {
 		status.Gaps = append(status.Gaps, "Some shards have yet to compare all their slabs with the zones.")
@@ -46,9 +46,21 @@ func (o observation) zones() *client.ZonesStatus {
 	return status
 }
 
+// lacksStoreOrMetaNode reports whether one that is needed could not stand in for another. To answer the status is not enough:
+// a meta node that has just come back with its zone is of no use to a quorum until it has caught up.
 func (o observation) lacksStoreOrMetaNode() bool {
+	accounts := o.withFollowers(Leaders(o.reports))
+	witnesses := map[string]bool{}
+	for _, account := range accounts {
+		for _, store := range witness.QuorumOf(account.Panel).Stores() {
+			witnesses[store] = true
+		}
+	}
 	for i, n := range o.roster.Nodes {
-		if o.reports[i] == nil && n.InService() && config.Role(n.Role).NeedsZone() {
+		report := o.reports[i]
+		behind, _ := lag(n, report, accounts)
+		works := report != nil && n.Serving() && diskOf(n, report).Works() && !slices.ContainsFunc(report.Groups, (*GroupReport).GetStalled)
+		if behind > 0 || !works && (witnesses[n.Name] || n.InService() && config.Role(n.Role).NeedsZone()) {
 			return true
 		}
 	}
@@ -98,9 +110,9 @@ func (o observation) gapsInShape() []string {
 		gaps = append(gaps, fmt.Sprintf("The stores stand in %d of the three zones that it takes to do without one.", len(roster.Zones(stores))))
 	} else {
 		for _, zone := range roster.Zones(stores) {
-			others := slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return n.Zone == zone })
+			others := slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return n.Zone == zone || n.Disk == roster.Disk_DISK_FULL })
 			if len(others) < placement.Copies {
-				gaps = append(gaps, fmt.Sprintf("Writes would stop with the zone %s, as the others have fewer than three stores.", zone))
+				gaps = append(gaps, fmt.Sprintf("Writes would stop with the zone %s, as the others have fewer than three stores with room.", zone))
 			}
 		}
 	}
