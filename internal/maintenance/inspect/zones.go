@@ -88,7 +88,7 @@ func (o observation) zone(name string) client.ZoneStatus {
 			zone.NodesDown++
 		}
 	}
-	if givenUp > 0 && givenUp == zone.Stores {
+	if givenUp > 0 && givenUp == zone.Stores || roster.IsLost(o.roster.Nodes, name) {
 		zone.State = client.ZoneLost
 	}
 	slices.Sort(zone.Racks)

@@ -50,7 +50,9 @@ func TestZonesAreNotRedundantWhileAQuorumLacksAMember(t *testing.T) {
 		"a drained witness is down": {
 			func(r *roster.Roster) { r.Nodes[3].DrainedAt = 1 }, func(r []*Report) { r[3] = nil }, false,
 		},
-		"too few stores have room": {roster: func(r *roster.Roster) { r.Nodes[7].Disk, r.Nodes[8].Disk = roster.Disk_DISK_FULL, roster.Disk_DISK_FULL }},
+		"too few stores have room": {roster: func(r *roster.Roster) {
+			r.Nodes[7].Disk, r.Nodes[8].Disk = roster.Disk_DISK_FULL, roster.Disk_DISK_FULL
+		}},
 	} {
 		o := inThreeZones(c.roster)
 		if c.reports != nil {

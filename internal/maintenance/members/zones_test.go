@@ -16,6 +16,7 @@ import (
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -188,5 +189,59 @@ func TestALostZoneIsRebuiltInTheOthersAndMayStillReturn(t *testing.T) {
 		awaitRedundancy(c)
 		c.Check(fullestZone(c, "default/0") == 3, "a stripe is on %v", c.Stores("default/0"))
 		check()
+	})
+}
+
+func TestALostZoneCountsAgainOnlyWithEnoughOfItsStores(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 15, Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		check, away := inZones(c, 3), cutZone(c, "b")
+		c.Sleep(time.Minute)
+		c.Must(c.Operator().GiveUpZone(context.Background(), "b"))
+		for i, name := range away {
+			c.Start(name)
+			for range 12 {
+				c.Sleep(10 * time.Second)
+				c.Check(stripedBytes(c) == 6<<21 && len(c.Stores("default/0")) == 9, "with %v back, a cold file is on %v", away[:i+1], c.Stores("default/0"))
+			}
+			const metaNodeAndTwoStores = 3
+			c.Check(zoneStatus(c).Zones[1].State == client.ZoneLost == (i < metaNodeAndTwoStores), "with %v back, the zones are %+v", away[:i+1], zoneStatus(c))
+		}
+		awaitRedundancy(c)
+		c.Check(fullestZone(c, "default/0") == 3, "a stripe is on %v", c.Stores("default/0"))
+		check()
+	})
+}
+
+// The stripe is still open when the zone goes, so it cannot be sealed.
+func TestADrainEndsWhileAZoneIsAway(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 12, Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		ctx, check := context.Background(), inZones(c, 3)
+		_, err := c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_SET_TIER, Name: "default/6", Tier: entry.Tier_TIER_COLD})
+		c.Must(err)
+		c.Until("the stripe", 5*time.Minute, func() bool { return len(c.Stores("default/6")) == 9 })
+		cutZone(c, "b")
+		c.Sleep(2 * time.Minute)
+		leaving := upStores(c, "default/6")[0]
+		c.Must(c.Operator().Drain(ctx, leaving))
+		c.Until("the drain", 10*time.Minute, func() bool { return member(c, leaving).State == client.Drained })
+		c.CutPower(leaving)
+		c.Check(len(upStores(c, "default/6")) == 6, "the file is on %v", c.Stores("default/6"))
+		check()
+	})
+}
+
+// Rot is at its most dangerous then, and no slab has all its stores.
+func TestTheScrubGoesOnWhileAZoneIsAway(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 12, Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		inZones(c, 3)
+		last := c.PlantSlabs(100, "store-1", "store-2", "store-3")[99]
+		cutZone(c, "b")
+		c.Sleep(3 * time.Minute)
+		rotten := slab.ID{Slab: last.Id, Copy: last.Copies[0].Id}.FileName()
+		c.Check(c.Disks["store-1"].Rot(rotten), "nothing was there to rot")
+		c.Until("the rotten copy to go", 10*time.Minute, func() bool { return !slices.Contains(c.Disks["store-1"].Names(), rotten) })
 	})
 }

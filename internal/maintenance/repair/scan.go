@@ -150,7 +150,8 @@ func (s *scan) check(ctx context.Context, slabs []*catalog.Slab) {
 	for _, p := range checked {
 		if p.good < len(p.slab.Copies) {
 			s.underReplicated++
-		} else if p.slab.Final() {
+		}
+		if p.slab.Final() && s.wholeButForZones(p) {
 			s.plan.consider(p.slab)
 		}
 		if p.failuresTolerated() < 0 {

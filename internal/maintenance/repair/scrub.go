@@ -53,7 +53,7 @@ func (r *Repairer) scrubPage(ctx context.Context, shard uint32, tries *int) (mor
 			continue
 		}
 		p := r.verify(ctx, slab)
-		if len(p.bad) == 0 && p.good < len(slices.DeleteFunc(slab.Stores(), r.lost)) {
+		if len(p.bad) == 0 && p.good < len(slices.DeleteFunc(slab.Stores(), r.overdue)) {
 			if *tries++; *tries < mostScrubTries {
 				break
 			}

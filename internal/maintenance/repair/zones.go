@@ -24,6 +24,11 @@ func (r *Repairer) toSpareLastCopy(p checkedSlab) *catalog.Copy {
 	return away[0]
 }
 
+// wholeButForZones reports whether no repair will come for a slab, so that a drain must move it as it is.
+func (r *Repairer) wholeButForZones(p checkedSlab) bool {
+	return len(p.bad) == 0 && p.good >= len(slices.DeleteFunc(p.slab.Stores(), r.awaits))
+}
+
 // setAsideAwaiting counts the slabs that wait for a zone, and returns the others. It examines those that the zone
 // leaves unreadable or with one copy.
 func (s *scan) setAsideAwaiting(ctx context.Context, slabs []*catalog.Slab) (others []*catalog.Slab) {

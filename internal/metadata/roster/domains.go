@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"fernhill.example/quarry/internal/base/domain"
+	"fernhill.example/quarry/internal/base/entry"
 )
 
 // Path says where a node stands. One whose address names no host counts as a host of its own. The node may be nil.
@@ -58,17 +59,37 @@ func Outermost(nodes []*Node) domain.Level {
 	return domain.Rack
 }
 
-// SpanZones reports whether those of the nodes that are to stay stand in three zones or more, so that each zone is capped.
+// SpanZones reports whether those of the nodes that are to stay stand in three zones or more that are not lost, so that each zone is capped.
 func SpanZones(nodes []*Node) bool {
-	zones := make([]string, 0, domain.Enough)
+	seen, counted := make([]string, 0, domain.Enough), 0
 	for _, n := range nodes {
-		if n.Zone != "" && n.Stays() && !slices.Contains(zones, n.Zone) {
-			if zones = append(zones, n.Zone); len(zones) == domain.Enough {
-				return true
-			}
+		if n.Zone == "" || !n.Stays() || slices.Contains(seen, n.Zone) {
+			continue
+		}
+		if seen = append(seen, n.Zone); !IsLost(nodes, n.Zone) {
+			counted++
+		}
+		if counted == domain.Enough {
+			return true
 		}
 	}
 	return false
+}
+
+// IsLost reports whether a zone was given up, and too few of its stores are back or replaced to take its third of each
+// stripe. They come one by one, and if the first brought the zones' caps back, all cold data would be repacked into copies.
+func IsLost(nodes []*Node, zone string) bool {
+	givenUp, back := 0, 0
+	for _, n := range nodes {
+		switch {
+		case !n.isStoreIn(zone) || !n.InService():
+		case n.GivenUp:
+			givenUp++
+		default:
+			back++
+		}
+	}
+	return givenUp > 0 && back < max(entry.WidestCode.FailuresTolerated(), givenUp)
 }
 
 // Stays reports whether a node is neither being drained nor given up with its zone.
