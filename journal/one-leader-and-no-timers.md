@@ -80,9 +80,17 @@ Gateways that are paced start their batches on a grid of the wall clock, and the
 A read asks some followers and a majority of the panel. While the grid beats, reads wait for the next round, and their questions leave with it: in its envelopes to the followers, and in one call to each witness.
 That only delays the questions, so the rules for a read are as they were. `model/rounds.pml` has them, and those for a shared check of the time.
 
+The simulation's load never reaches the grid, so in `TestOnTheGrid` its gateways pass for busy ones. A planted bug, by which reads on the grid are not confirmed at all, **outlasted 500 seeds** of the usual faults:
+none of those leaves a replaced leader in reach of a gateway for long enough. With a fault that does, the first seed catches it.
+
 One read in each beat goes at once. Otherwise the repacker and other callers that ask one question after another would get one answer a beat.
 
 Taking the witnesses' answers to the round's own entries as the confirmation was not built. It would save one call to each witness a round, about 1,000 a second at any load, and would need the entries' call to name groups that have no entry.
+
+## The simulation's budget
+
+None of this helps there, as ten requests a second have nothing to share. 4 of the first 24 seeds of `power-cuts-in-a-row-exceed-the-budget` still fail. Their windows have 9,000 to 11,000 calls to witnesses,
+and about 5,000 calls to meta nodes for commits and the roster, of which many are probably repeats while a group has no leader. A replica that hears a quorum could hold such a call until it knows the leader. That was not built.
 
 ## Bugs that other schedules brought up
 

@@ -30,6 +30,8 @@ type cluster struct {
 	limits   catalog.Limits
 	machines []*machine
 	coder    *slab.ErasureCoder
+	// onGrid is set by RunOnTheGrid.
+	onGrid bool
 	// requests counts those that have reached a gateway.
 	requests uint64
 	// long is set in a run that outlasts the receipts, and lull while its clients take it easy.

@@ -110,7 +110,9 @@ func (m *machine) assemble() (*node.Node, error) {
 		w.Network = gatekeeper{w.Network, c}
 	}
 	if m.Role == config.Gateway || m.Role == config.Repacker {
-		w.Network = stepCounter{w.Network, c.record}
+		if w.Network = (stepCounter{w.Network, c.record}); c.onGrid && m.Role == config.Gateway {
+			w.Network = gridded{w.Network}
+		}
 	}
 	switch m.Role {
 	case config.Meta:

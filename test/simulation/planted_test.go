@@ -42,6 +42,8 @@ const (
 	withAMount = `lost with a mount`
 	// Nor this, which sends one to TestPriming.
 	withAPrimer = `lost with a primer`
+	// Nor this, which sends one to TestOnTheGrid.
+	onTheGrid = `lost on the grid`
 	// Only TestTrash and TestUpgrading can find this.
 	wrongTrash = `the trash (lacks|has too much|keeps|gave back|does not give up)`
 )
@@ -216,6 +218,10 @@ func plantedBugs() []plantedBug {
 		{"a change is acknowledged before the stores know", wrongAnswer + `|` + lastMoment, []edit{
 			{"metadata/meta/witnessed.go", "if !waits {", "if waits {\nresult, waits = c.Response, false\n}\nif !waits {"},
 		}},
+		{"rounds that flow are taken to confirm a read", wrongAnswer + `|` + onTheGrid, []edit{
+			{"metadata/commit/rounds.go", "func (r *Rounds[R]) isEmpty()", "func (r *Rounds[R]) Flows() bool { return r.isOnGrid(r.rt.Elapsed()) }\n\nfunc (r *Rounds[R]) isEmpty()"},
+			{"metadata/meta/witnessed.go", "return s.panels.Read(", "if len(queries) > 0 && s.rounds.Flows() {\nreturn s.host.Peek(group)\n}\nreturn s.panels.Read("},
+		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
 			{"storage/store/witness_save.go", "if w.saved[file] >= changes {", "if w.saved[file] >= changes || true {"},
 		}},
@@ -316,6 +322,8 @@ func TestPlantedBugs(t *testing.T) {
 				test = "TestLastMoment$"
 			} else if strings.Contains(bug.caughtAs, acrossCells) {
 				test = "TestCells$"
+			} else if strings.Contains(bug.caughtAs, onTheGrid) {
+				test = "TestOnTheGrid$"
 			} else if strings.Contains(bug.caughtAs, withAMount) {
 				test = "TestWrongFolders$"
 			} else if strings.Contains(bug.caughtAs, withAPrimer) {

@@ -156,6 +156,10 @@ func TestHardDisks(t *testing.T) {
 	runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunOnHardDisks)
 }
 
+func TestOnTheGrid(t *testing.T) {
+	runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunOnTheGrid)
+}
+
 func TestZones(t *testing.T) {
 	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+14)/15), RunInZones)
 	for _, what := range []string{servedWithoutZone, zonesGivenLate, zoneStruck} {
