@@ -49,8 +49,9 @@ func (s *Panels) tellChanges(ctx context.Context, w *Contact, points []*timeline
 }
 
 // keepsEntry is the usual case of hasReached. It need not look at the log, as what the store has was just read from there.
+// That must include the very entry: after a rollback of memory, another of the same term may have taken its place.
 func keepsEntry(seen *timeline.Points, told *timeline.Update, p *timeline.Point) bool {
-	return told != nil && told.Latest.SharesTerm(p) && told.Stretch().LastIndex() >= p.Index && seen.Keeps(told)
+	return told != nil && told.Latest.SharesTerm(p) && told.Stretch().Has(p.Index, p.Stamp) && seen.Keeps(told)
 }
 
 func groupsOf(points []*timeline.Point) (groups []uint32) {
