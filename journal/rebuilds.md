@@ -39,3 +39,16 @@ The rebuilding of a server has many more readers on each disk, and should come n
 - No run on real processes confirms the model.
 - Slabs that exist stay in their four rings, so an old disk is rebuilt at the old speed until its data has turned over.
 - The target is still the next in a ring, and not the least busy store.
+
+## A rebalancing that overshot
+
+With the new rings, `TestStripesAreEvenedOutBySize` moved 1.10 times the surplus among 100 stores. The rings were not the cause: with the old ones it did so for six seeds of eight, and its own seed had been a lucky one.
+Givers and takers are drawn by lot, so some went beyond their shares, and the next round undid that. A shard's plan now stops at a store's imbalance.
+
+| bytes moved over the surplus, at worst of eight seeds | 100 stores | 101 | 74 |
+|---|--:|--:|--:|
+| by lot alone | 1.12 | 1.08 | 1.40 |
+| takers stop | 1.07 | 1.07 | 1.03 |
+| **both stop** | 0.94 | 0.93 | 0.95 |
+
+The test has one shard. Many shards together can still overshoot. Holding each to its part of the imbalance would mend that, but slow a rebalancing down by their number where one has most slabs.

@@ -38,6 +38,8 @@ type movePlan struct {
 	// No store gives more than a share of the moves, or the first would fill the plan alone.
 	movesFrom map[string]int
 	share     int
+	// shifted is how many bytes the moves take from each store, or bring to it.
+	shifted map[string]int64
 	// remainders has an entry for each draining store.
 	remainders []Remainder
 	// cutShort says that there were more moves than fit.
@@ -75,7 +77,7 @@ func newMovePlan(current *roster.Roster, picker *placement.Picker, round placeme
 	givers := slices.DeleteFunc(current.WithRole(config.Store), func(n *roster.Node) bool { return !n.Draining() && !round.HasSurplus(n.Name) })
 	return &movePlan{
 		roster: current, picker: picker, round: round, spread: placement.NewSpread(current), zoneAway: len(current.AwayZones()) > 0,
-		moving: map[uint64]bool{}, movesFrom: map[string]int{}, share: 1 + mostMoves/max(len(givers), 1),
+		moving: map[uint64]bool{}, movesFrom: map[string]int{}, shifted: map[string]int64{}, share: 1 + mostMoves/max(len(givers), 1),
 	}
 }
 
@@ -107,6 +109,8 @@ func (p *movePlan) consider(slab *catalog.Slab) {
 			} else if !p.hasItsShare(held.Store) {
 				p.moves, p.moving[slab.Id] = append(p.moves, move{slab, held, to}), true
 				p.movesFrom[held.Store]++
+				p.shifted[held.Store] += slab.Length
+				p.shifted[to] += slab.Length
 			} else {
 				p.cutShort = true
 			}
@@ -150,10 +154,12 @@ func (p *movePlan) toSpread(slab *catalog.Slab, held *catalog.Copy) string {
 
 // toEven leaves staging slabs, which the repacker is about to empty.
 func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
-	if p.zoneAway || slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) {
+	if p.zoneAway || slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING || !p.round.Gives(held.Store, slab.Id, slab.Length) || p.overshoots(held.Store, slab) {
 		return ""
 	}
-	takes := func(store string) bool { return p.round.Takes(store, slab.Id, slab.Length) }
+	takes := func(store string) bool {
+		return p.round.Takes(store, slab.Id, slab.Length) && !p.overshoots(store, slab)
+	}
 	if suits := p.picker.Suits(slab.Code); !suits(held.Store) {
 		takes = suits // What a few SSDs give may be less than a slab for each hard disk.
 	}
@@ -161,6 +167,12 @@ func (p *movePlan) toEven(slab *catalog.Slab, held *catalog.Copy) string {
 	crowding := p.spread.Beside(slab.Code, keptBeside(slab, held))
 	now := crowding(held.Store)
 	return p.target(slab, held, func(store string) bool { return takes(store) && crowding(store).Compare(now) <= 0 })
+}
+
+// overshoots reports whether a further move would take a store beyond its fair share. The lot alone does that, and the next
+// round would have to undo it. A shard goes by the whole imbalance, as it may have all the slabs. The first move is free, as that may be less than any slab.
+func (p *movePlan) overshoots(store string, slab *catalog.Slab) bool {
+	return p.shifted[store] > 0 && p.shifted[store]+slab.Length > p.round.OffBy(store)
 }
 
 // target returns a willing store, or "".

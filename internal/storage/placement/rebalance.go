@@ -200,6 +200,12 @@ func (r Round) Takes(store string, slab uint64, length int64) bool {
 	return length < 2*lack && r.lot(store, slab) < float64(lack)/float64(r.neediest)
 }
 
+// OffBy is how many bytes a store should give or take, in all shards together.
+func (r Round) OffBy(store string) int64 {
+	surplus := r.imbalance(store).GetSurplusBytes()
+	return max(surplus, -surplus)
+}
+
 func (r Round) imbalance(store string) *roster.Imbalance {
 	imbalances := r.plan.GetImbalances()
 	if i, found := slices.BinarySearchFunc(imbalances, store, func(t *roster.Imbalance, name string) int { return cmp.Compare(t.Store, name) }); found {
