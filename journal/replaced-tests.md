@@ -1857,3 +1857,11 @@ So it is charged for the same records when a batch is committed to the buffer. T
 - `TestShardsLeaveAMetaNodeWithAFullDisk` waited for meta-1 to lead a shard, which it need never do under load. It now fills the disk of the node that leads most.
 - `TestAConfirmedRemovalEndsOnlyTheNodeThatWasNamed` removes a running repacker, and failed if that heard of it, and rightly ended, before the script did. It is now stopped before the last recovery, as in the tests beside it.
 - `TestNoPowerCutLosesAWriteOrMakesAFolderLookOld` has frames that are too large for the marks. Those grew from 300 to 1,100 KiB with the limit.
+
+## The expiry that a file reports while the time is in doubt
+
+Seed 37 of `TestSeeds` failed once its history had shifted. A leader's clock was 435 ms ahead while a follower could not hear it, so the shard knew only that the time lay between two clocks.
+A file that was written then reported an expiry 435 ms later than its TTL, as [the documents](../docs/availability.md#when-a-shard-cannot-tell-the-time) allow. The model knew nothing of that.
+
+It now lets a file report an expiry that is later by at most the clock's error, and only if it was changed while a meta node's clock was wrong during another fault.
+The times until which a file may be served, and from which it may be gone, are unchanged. So are the seeds and the faults. No second model has read this change.

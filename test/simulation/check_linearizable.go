@@ -92,7 +92,7 @@ func familyModel() porcupine.Model {
 // histories returns one for each family.
 func (r *record) histories() (histories [][]porcupine.Operation) {
 	for _, o := range r.operations {
-		s := step{operation: o, clock: interval{o.during.from - clockError, o.during.to + clockError}}
+		s := step{operation: o, clock: interval{o.during.from - clockError, o.during.to + clockError}, doubt: r.doubt(o.during)}
 		answered := cmp.Or(o.opened, o.answered)
 		switch {
 		case o.kind == kindChange && (o.unsure() || o.answered == 0), o.kind == kindRule && o.answered == 0:

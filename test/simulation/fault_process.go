@@ -73,14 +73,16 @@ func (n *nemesis) pauseRepacking() bool {
 
 func (n *nemesis) jumpClock() bool {
 	defer n.disturb()()
-	m := n.wrongClock
+	m, own := n.wrongClock, n.record.disturbances[len(n.record.disturbances)-1]
 	set := func(skew time.Duration) {
 		n.note("%s's clock is off by %v", m.Name, skew)
 		m.skew = skew
 		m.process.SetSkew(skew)
 	}
 	reach := oneOf(n.world, time.Second, time.Minute, 12*time.Hour)
-	set(n.world.Between(-reach, reach))
+	if set(n.world.Between(-reach, reach)); m.Role == config.Meta {
+		own.skew = m.skew
+	}
 	n.endure()
 	set(0)
 	return true

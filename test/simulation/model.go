@@ -27,6 +27,8 @@ type file struct {
 	namedAs [familyNames]int
 	// The anchors, as far as they are known.
 	created, modified interval
+	// doubt is how much later than its expiry it may say that it is kept. It is not served for any longer.
+	doubt time.Duration
 	// edited is set unless one change has both created and last modified the file.
 	edited bool
 }
@@ -42,7 +44,7 @@ func (f family) equal(other family) bool {
 	return f.rules == other.rules && slices.EqualFunc(f.files[:], other.files[:], func(a, b *file) bool {
 		return a == b || a != nil && b != nil && a.creator == b.creator && a.id == b.id && a.version == b.version && a.unseen == b.unseen &&
 			a.content.fingerprint == b.content.fingerprint && a.expiry == b.expiry && a.created == b.created && a.modified == b.modified &&
-			a.ruled == b.ruled && a.namedAs == b.namedAs && a.edited == b.edited
+			a.ruled == b.ruled && a.namedAs == b.namedAs && a.edited == b.edited && a.doubt == b.doubt
 	})
 }
 
@@ -78,6 +80,7 @@ func (f *file) expires() interval {
 type step struct {
 	*operation
 	clock interval
+	doubt time.Duration
 }
 
 // outcomes returns each state in which the operation can leave a family while
@@ -171,7 +174,7 @@ func (s step) changed(old *file, in family) *file {
 			}
 		}
 	}
-	f.unseen = true
+	f.unseen, f.doubt = true, max(f.doubt, s.doubt)
 	switch r.Verb {
 	case catalog.Verb_VERB_APPEND:
 		f.content, f.modified, f.edited = f.content.overwritten(f.content.size, s.data), s.clock, old != nil
@@ -218,7 +221,7 @@ func (f *file) shows(info *catalog.Info) bool {
 	}
 	fits := (f.id == 0 || f.id == info.File) && info.Size == f.content.size &&
 		(info.Version == f.version && !f.unseen || info.Version > f.version && f.unseen) &&
-		f.modified.overlaps(interval{modified, modified}) && f.expires().overlaps(interval{expires, expires})
+		f.modified.overlaps(interval{modified, modified}) && f.expires().overlaps(interval{expires - f.doubt, expires})
 	if !f.edited {
 		f.created = interval{modified, modified}
 	}

@@ -102,6 +102,8 @@ type disturbance struct {
 	cutOff []string
 	// stopsGroups is set if it only keeps some groups from answering at all, and is no reason for the others to be slow.
 	stopsGroups bool
+	// skew is how far it has put a meta node's clock off.
+	skew time.Duration
 }
 
 // record is all that the checkers know. None of it comes from inside a node.
@@ -129,6 +131,21 @@ const aftermath = 30 * time.Second
 func (r *record) disturbed(during interval) bool {
 	during.from -= aftermath
 	return slices.ContainsFunc(r.disturbances, func(d *disturbance) bool { return d.during.overlaps(during) })
+}
+
+// doubt returns how far a shard may have been unable to tell the time. That takes a wrong clock and another fault
+// at once, which hides which clock is right (docs/availability.md).
+func (r *record) doubt(during interval) (most time.Duration) {
+	faults := 0
+	for _, d := range r.disturbances {
+		if d.during.overlaps(during) {
+			faults, most = faults+1, max(most, d.skew.Abs())
+		}
+	}
+	if faults < 2 {
+		return 0
+	}
+	return most
 }
 
 func (r *record) check() error {
