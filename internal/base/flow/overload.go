@@ -42,6 +42,9 @@ const (
 // has no clock and no lock of its own.
 type overload struct {
 	inFlight int
+	// backlog counts the requests that have not asked yet, and backlogWait is how long that takes.
+	backlog     int
+	backlogWait time.Duration
 	// limit is zero while nothing is shed.
 	limit     int
 	refusedAt time.Duration
@@ -81,7 +84,7 @@ func (o *overload) full(now time.Duration) bool {
 	if now-o.refusedAt > liftAfter {
 		o.limit = 0
 	}
-	return o.limit > 0 && o.inFlight >= o.limit && now < o.assuredAt
+	return o.limit > 0 && o.inFlight+o.backlog >= o.limit && now < o.assuredAt
 }
 
 func (o *overload) begin(now time.Duration) {
@@ -93,6 +96,7 @@ func (o *overload) begin(now time.Duration) {
 
 func (o *overload) end(now, latency time.Duration, keys int) {
 	o.inFlight--
+	latency += o.backlogWait
 	o.congestion.ended++
 	o.sample.ended++
 	if o.sample.latencies += latency; latency > o.target() {
@@ -112,13 +116,13 @@ func (o *overload) target() time.Duration {
 func (o *overload) judge(now time.Duration, keys int) {
 	// By Little's law, so many in flight would each take the target.
 	prompt := max(int(o.sample.perSecond(o.sample.ended, now)*o.target().Seconds()), leastLimit)
-	queued, slow := o.inFlight > prompt, o.sample.slow > o.sample.ended/2
+	queued, slow := o.inFlight+o.backlog > prompt, o.sample.slow > o.sample.ended/2
 	o.learnLatency()
 	switch {
 	case o.limit > 0 && slow:
 		o.limit, o.congestion = max(o.limit-o.limit/10, leastLimit), o.sample
 	case o.limit > 0:
-		o.limit, o.congestion = min(o.limit+o.limit/10, max(o.limit, 2*o.inFlight)), o.sample
+		o.limit, o.congestion = min(o.limit+o.limit/10, max(o.limit, 2*(o.inFlight+o.backlog))), o.sample
 	case !queued && !slow:
 		o.carryOver()
 		o.calm.add(o.sample.perSecond(o.sample.begun, now))

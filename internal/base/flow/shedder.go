@@ -32,6 +32,14 @@ func NewShedder(rt task.Runtime, config Config) *Shedder {
 	return &Shedder{Limit: NewLimit(rt, config), overload: newOverload(rt.Elapsed())}
 }
 
+// NoteBacklog says how many requests wait for their turn to ask, and for how long the first of them has. They count as in flight, and that
+// time as latency. It is for a caller that finishes its requests before it begins others, and so has its queue in front of the Shedder.
+func (s *Shedder) NoteBacklog(requests int, waited time.Duration) {
+	s.Limit.mu.Lock()
+	defer s.Limit.mu.Unlock()
+	s.overload.backlog, s.overload.backlogWait = requests, waited
+}
+
 // Permit is a request that a Shedder has let in. It must be released, once.
 type Permit struct {
 	shedder *Shedder
@@ -95,7 +103,7 @@ func (s *Shedder) Sheds(key Key) bool {
 // refuses spares a key that has no more than an equal share, so that the excess is taken from those who cause it.
 func (s *Shedder) refuses(a *account, now time.Duration) bool {
 	o := &s.overload
-	refused := o.full(now) && a.permits*s.keys >= o.limit
+	refused := o.full(now) && a.permits*s.keys >= min(o.limit, o.inFlight)
 	if refused {
 		o.refusedAt = now
 	}

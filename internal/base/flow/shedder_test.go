@@ -3,6 +3,7 @@ package flow_test
 import (
 	"context"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -29,6 +30,10 @@ type model struct {
 	// elsewhere is how long the other nodes take for the request with this number.
 	elsewhere func(number int) time.Duration
 
+	// entry, if set, keeps new requests in front of the core, so that those in flight go first. waiting has the times at which they came.
+	entry   *flow.Limit
+	waiting []time.Duration
+
 	busyUntil time.Duration
 	pending   int
 	outcomes  []outcome
@@ -48,6 +53,9 @@ func runModel(t *testing.T, script func(m *model)) *model {
 	m := &model{readCost: serveCost / 10, elsewhere: func(int) time.Duration { return 5 * time.Millisecond }}
 	err := sim.NewWorld(1).Run(func(rt *sim.Process) {
 		m.rt, m.shedder = rt, flow.NewShedder(rt, waitForever)
+		if strings.Contains(t.Name(), withBacklog) {
+			m.entry = flow.NewSemaphore(rt, 1)
+		}
 		script(m)
 		for m.pending > 0 {
 			m.sleep(time.Second)
@@ -95,12 +103,29 @@ func (m *model) offerSince(due time.Duration, key flow.Key, rates []int) {
 	})
 }
 
-func (m *model) request(o outcome, number int) {
+// begin returns what is left of a request's cost.
+func (m *model) begin(key flow.Key) (_ flow.Permit, rest time.Duration, _ error) {
+	if rest = serveCost - m.readCost; m.entry != nil {
+		m.waiting = append(m.waiting, m.rt.Elapsed())
+		turn, _ := m.entry.Acquire(context.Background(), flow.NoKey, 1)
+		defer turn.Release()
+		m.shedder.NoteBacklog(len(m.waiting)-1, m.rt.Elapsed()-m.waiting[0])
+		m.waiting = m.waiting[1:]
+	}
 	m.compute(m.readCost)
-	permit, err := m.shedder.Acquire(context.Background(), o.key, 1)
+	permit, err := m.shedder.Acquire(context.Background(), key, 1)
+	if err == nil && m.entry != nil { // In the event loop, only a third comes after the other nodes.
+		m.compute(rest - serveCost/3)
+		rest = serveCost / 3
+	}
+	return permit, rest, err
+}
+
+func (m *model) request(o outcome, number int) {
+	permit, rest, err := m.begin(o.key)
 	if o.refused = err != nil; err == nil {
 		m.sleep(m.elsewhere(number))
-		m.compute(serveCost - m.readCost)
+		m.compute(rest)
 		permit.Release()
 	}
 	o.ended = m.rt.Elapsed()
@@ -283,4 +308,13 @@ func TestMoreLoadThatOnlyTakesLongerIsNotShed(t *testing.T) {
 	if all := m.between(0, time.Hour, ""); all.refused > 0 {
 		t.Errorf("%+v", all)
 	}
+}
+
+// withBacklog in a test's name gives its model a queue in front of the Shedder, as an event loop has.
+const withBacklog = "with-backlog"
+
+func TestAQueueInFrontCountsAsOneWithin(t *testing.T) {
+	t.Run(withBacklog+" surge", TestASurgeIsShedQuicklyAndLeavesNoQueue)
+	t.Run(withBacklog+" two keys", TestOnlyTheKeyThatSurgesIsRefused)
+	t.Run(withBacklog+" slow start", TestASlowStartFromIdleIsNotShed)
 }

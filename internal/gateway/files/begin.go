@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"strings"
+	"time"
 
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -127,4 +128,9 @@ func (a *Begun) Retry() (_ *catalog.Info, err error) {
 	defer func() { a.write.close(a.ctx, err) }()
 	info, err := a.service.committer.commit(a.ctx, &a.write)
 	return info, a.write.explain(err)
+}
+
+// NoteBacklog tells the admission of small writes what waits for Begin. See flow.Shedder.
+func (s *Service) NoteBacklog(requests int, waited time.Duration) {
+	s.smallWrites.NoteBacklog(requests, waited)
 }

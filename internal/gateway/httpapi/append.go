@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"strings"
 	"sync"
+	"time"
 
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
@@ -53,6 +54,10 @@ var spareAppends = sync.Pool{New: func() any { return new(begunAppend) }}
 // Takes leaves browsers out, as their bucket's settings may have to be fetched.
 func (*handler) Takes(r *http.Request) bool {
 	return r.Method == http.MethodPost && r.URL.RawQuery == "append" && strings.HasPrefix(r.URL.Path, filesPath) && r.Header["Origin"] == nil
+}
+
+func (h *handler) NoteBacklog(requests int, waited time.Duration) {
+	h.Files.NoteBacklog(requests, waited)
 }
 
 func (h *handler) Begin(w http.ResponseWriter, r *http.Request, ready func()) httpserver.Begun {

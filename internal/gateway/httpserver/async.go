@@ -3,6 +3,7 @@ package httpserver
 import (
 	"net/http"
 	"sync/atomic"
+	"time"
 
 	"fernhill.example/quarry/internal/base/task"
 )
@@ -14,6 +15,8 @@ type AsyncHandler interface {
 	Takes(*http.Request) bool
 	// Begin and End may read the body only if BodyArrived. Begin has ready called once, on any goroutine and perhaps before it returns.
 	Begin(w http.ResponseWriter, r *http.Request, ready func()) Begun
+	// NoteBacklog says how many connections wait for the loop to read them, and for how long the first has. It must not block.
+	NoteBacklog(requests int, waited time.Duration)
 }
 
 // Begun is a request that Begin has been given.
@@ -79,7 +82,7 @@ func (s *session) countDown() {
 	switch {
 	case s.async.missing.Add(-1) > 0:
 	case s.conn.inLoop:
-		s.wake()
+		s.server.loop.add(&s.server.loop.ending, s)
 	default:
 		s.async.due.Notify()
 	}

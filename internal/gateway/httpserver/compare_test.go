@@ -80,6 +80,8 @@ type asyncWitness struct {
 func (asyncWitness) Takes(r *http.Request) bool {
 	return r.URL.Path != "/watch" && r.Method != http.MethodOptions
 }
+func (asyncWitness) NoteBacklog(int, time.Duration) {}
+
 func (a asyncWitness) Retry() { a.ServeHTTP(a.w, a.r) }
 
 func (a asyncWitness) Begin(w http.ResponseWriter, r *http.Request, ready func()) Begun {

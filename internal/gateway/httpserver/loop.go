@@ -31,18 +31,45 @@ const (
 
 // loop is the event loop of one port.
 type loop struct {
-	poller *tcp.Poller
+	handler AsyncHandler
+	poller  *tcp.Poller
 	// begun counts the requests between Begin and End.
 	begun atomic.Int32
 
 	mu task.BriefMutex
-	// The sessions that can go on form a queue, in the order in which they could.
-	first, last     *session
-	queued, workers int
+	// Workers end requests before they read new ones. So in a gateway that is behind, the backlog stays in the
+	// sockets, and the few requests in progress stay in the processors' caches (journal/the-event-loop.md).
+	ending, arrived queue
+	workers         int
+	// hadBacklog is set if the handler was last told of one.
+	hadBacklog bool
 }
 
-func startLoop() (l *loop, err error) {
-	l = new(loop)
+// queue has sessions that can go on, in the order in which they could.
+type queue struct {
+	first, last *session
+	length      int
+}
+
+func (q *queue) push(s *session) {
+	if q.length++; q.first == nil {
+		q.first = s
+	} else {
+		q.last.behind = s
+	}
+	q.last = s
+}
+
+// fill moves sessions into a turn, while that has room.
+func (q *queue) fill(turn []*session) []*session {
+	for s := q.first; s != nil && len(turn) < turnSessions; s = q.first {
+		turn, q.first, s.behind, q.length = append(turn, s), s.behind, nil, q.length-1
+	}
+	return turn
+}
+
+func startLoop(handler AsyncHandler) (l *loop, err error) {
+	l = &loop{handler: handler}
 	if l.poller, err = tcp.StartPoller(func() bool { return l.begun.Load() >= crowdedRequests }); err != nil {
 		return nil, err
 	}
@@ -50,15 +77,13 @@ func startLoop() (l *loop, err error) {
 }
 
 // add starts a further worker only for a whole turn's work, as a thread that is woken for less costs more than it does.
-func (l *loop) add(s *session) {
+func (l *loop) add(to *queue, s *session) {
+	if to == &l.arrived {
+		s.queuedAt = task.System().Elapsed()
+	}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.first == nil {
-		l.first = s
-	} else {
-		l.last.behind = s
-	}
-	if l.last, l.queued = s, l.queued+1; l.queued > l.workers*turnSessions && l.workers < runtime.NumCPU() {
+	if to.push(s); l.ending.length+l.arrived.length > l.workers*turnSessions && l.workers < runtime.NumCPU() {
 		l.workers++
 		task.System().Go(l.work)
 	}
@@ -80,12 +105,15 @@ func (l *loop) work() {
 func (l *loop) take(turn []*session) []*session {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	for s := l.first; s != nil && len(turn) < turnSessions; s = l.first {
-		turn, l.first, s.behind = append(turn, s), s.behind, nil
-	}
-	if l.queued -= len(turn); len(turn) == 0 {
+	if turn = l.arrived.fill(l.ending.fill(turn)); len(turn) == 0 {
 		l.workers--
 	}
+	if first := l.arrived.first; first != nil {
+		l.handler.NoteBacklog(l.arrived.length, task.System().Elapsed()-first.queuedAt)
+	} else if l.hadBacklog {
+		l.handler.NoteBacklog(0, 0)
+	}
+	l.hadBacklog = l.arrived.first != nil
 	return turn
 }
 

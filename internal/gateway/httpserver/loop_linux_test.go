@@ -26,6 +26,8 @@ type ledger struct {
 	stop func()
 	// inLoop counts the requests that have been begun there.
 	inLoop atomic.Int64
+	// backlog is what the loop has last reported.
+	backlog atomic.Int64
 	// held gets the ready of each request for /hold.
 	held chan func()
 
@@ -56,6 +58,8 @@ func (l *ledger) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	_, _ = io.WriteString(w, entry)
 }
+
+func (l *ledger) NoteBacklog(requests int, _ time.Duration) { l.backlog.Store(int64(requests)) }
 
 func (*ledger) Takes(r *http.Request) bool { return r.Method == http.MethodPost }
 
@@ -262,6 +266,7 @@ func TestRandomRequestsAreServedInOrderInTheLoopAndOutOfIt(t *testing.T) {
 					l.t.Errorf("%d requests were served in the loop", l.inLoop.Load())
 				}
 				l.await("the release of all room", func() bool { return l.admission.connLimit.Held() == 0 && l.admission.requests.Usage().Held == 0 })
+				l.await("the end of the backlog", func() bool { return l.backlog.Load() == 0 })
 			})
 		})
 	}

@@ -34,7 +34,7 @@ func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *sl
 	}
 	if s.async, _ = handler.(AsyncHandler); s.async != nil {
 		var err error
-		if s.loop, err = startLoop(); err == nil {
+		if s.loop, err = startLoop(s.async); err == nil {
 			defer s.loop.poller.Close()
 		} else if !errors.Is(err, errors.ErrUnsupported) {
 			logger.Warn("there is no event loop, so appends take more CPU", "cause", err)
