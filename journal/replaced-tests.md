@@ -1846,6 +1846,12 @@ None was run again for this reading.
 - `TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery`: **accepted.** A removal that one store names is a question for the operator, and the test follows both answers.
 - `TestNoModeSeemsToShutOutUsersWhoStillGetIn`: **accepted.** It still demands that each mode which would shut a reader out is refused.
 
+## Room for the event loop's random clients: not yet read by a second model
+
+`TestRandomRequestsAreServedInOrderInTheLoopAndOutOfIt` ran 48 clients against a server with room for 256 connections. A head that comes in pieces counts for up to twenty,
+so on a loaded machine the server closed some to make room, as it should. With its process paused again and again, the test failed at least 4 of 96 runs. With room for 4,096 it
+passed all of 192. Its requests, seeds and checks are unchanged, and `TestAParkedConnectionIsClosedToMakeRoom` keeps a small server.
+
 ## Where a starved state machine pays
 
 The rig's `WriteCost` stands for a starved meta node, and was charged when a batch reached the key-value store. Since [every replica buffers its batches](side-files.md), that is no longer while they are applied.

@@ -18,6 +18,8 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // ledger is an AsyncHandler that notes the requests of each Host, in the order in which it carries them out. A request's path says how.
@@ -114,11 +116,13 @@ func forEachLedger(t *testing.T, prepare func(*listener, *ledger) http.Handler, 
 		t.Run(scheme, func(t *testing.T) {
 			plain, first := listen(t)
 			_, plain.check = first.Close(), check
-			l := &ledger{site: &site{t: t, admission: plain.admission, address: plain.Addr().String()}, held: make(chan func(), 1), entries: map[string][]string{}}
+			plain.admission = NewAdmission(task.System(), 4096) // A head that comes in pieces counts for twenty connections.
+			l := &ledger{site: &site{t: t, address: plain.Addr().String()}, held: make(chan func(), 1), entries: map[string][]string{}}
 			var handler http.Handler = l
 			if prepare != nil {
 				handler = prepare(&plain, l)
 			}
+			l.admission = plain.admission
 			var public net.Listener = plain
 			if scheme == "https" {
 				public, l.secure = tls.NewListener(plain, certified.TLS), trusting(certified)
@@ -329,9 +333,12 @@ func TestABodyThatStallsInTheLoopEndsItsConnection(t *testing.T) {
 }
 
 func TestAParkedConnectionIsClosedToMakeRoom(t *testing.T) {
-	forEachLedger(t, nil, func(l *ledger) {
+	forEachLedger(t, func(plain *listener, l *ledger) http.Handler {
+		plain.admission = NewAdmission(task.System(), testConnections)
+		return l
+	}, func(l *ledger) {
 		oldest := l.join()
-		for range 300 {
+		for range 2 * testConnections {
 			l.join()
 		}
 		wantEnd(l.t, oldest)
