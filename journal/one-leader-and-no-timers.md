@@ -51,7 +51,7 @@ Real processes at 500 appends a second, five meta nodes, twelve stores, one run 
 Whether one node has the CPU is judged by what its callers feel, and not by its use of the cores. So the same rule covers a slow link, and runs in the simulation.
 
 *Wrong guess:* that all replicas would agree on the load, as they see the same logs. In seed 7 of `TestSeeds` one took its own catching up for load. It and another handed a shard to and fro each second for ten minutes,
-and that shard reclaimed nothing. Answers now carry each member's view, so that every leader of a group decides alike, and a node that catches up has no view.
+and that shard reclaimed nothing. Answers now carry each member's view, so that every leader of a group decides alike, and a node that catches up has no view. A short catching up is not known as one, and could fall into two checks, so a cell must be busy for three.
 
 *Wrong guess:* that a leader short of CPU would show only in late commits. Its timer is late too, so it was demoted as a stutterer, and then its successor. The second in a row now spreads the shards instead.
 

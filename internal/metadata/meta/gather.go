@@ -17,7 +17,8 @@ import (
 // whichever replica leads most. A leader that cannot keep up says that it is crowded, and all shards go back to their first replicas.
 const (
 	// A cell is busy once its logs have grown by busyEntries a second for busyChecks in a row, and for staysBusy after that.
-	busyEntries, busyChecks = 200, 2
+	// A replica that was briefly cut off gets all that it missed at once, which can fall into two checks.
+	busyEntries, busyChecks = 200, 3
 	staysBusy               = 10 * time.Minute
 	// A call is late after lateCall, or lateWrites times what the log takes for a write. A leader is
 	// crowded if one call in crowdedOdds was late for crowdedChecks in a row, be it for its CPU or its link.
