@@ -55,6 +55,8 @@ and that shard reclaimed nothing. Answers now carry each member's view, so that 
 
 *Wrong guess:* that a leader short of CPU would show only in late commits. Its timer is late too, so it was demoted as a stutterer, and then its successor. The second in a row now spreads the shards instead.
 
+With sixty busy loops on the same four cores, three meta nodes took 400 appends a second for 40 s, in one run. None was demoted, and no request failed. The shards gathered and spread twice, for 30 s and then a minute.
+
 Under faults, at 3,500 a second, one run each:
 
 | the node that leads most is | longest pause with spread leaders | with one | p99 of the 8 s, spread | with one |
