@@ -1710,3 +1710,6 @@ a meta node's disk and a store's are gone, and another replica has restarted. Th
 - **"Keeps serving" was broken** in `TestPromisesHoldWhileTheClusterChanges`, by the sixth append of one batch to a name that was being rotated. It ended 1.7 s after a dead rack had come back, and no other write was late.
   The record was not kept, and **the cause is not known.** Ten runs of those two faults, at a load of 60 to 160, had no append, link or rename of over 1.7 s. It looks like [the slow commits of a starved machine](bugs/contended-renames-wait-out-a-dead-rack.md),
   and the short tests had run beside it at the same priority. They now give way to it. The test is unchanged.
+
+A run of `.ci/run` on ffe5696f was stopped after eleven minutes, as other work had driven the load to 700, and nodes took nine seconds to start. Over a hundred tests on real clusters had failed, and those were not traced one by one.
+Three failures did not depend on the machine, or showed a fault of the test: the stripes' balance, the leader that is deaf to its peers, and the event loop's random clients.

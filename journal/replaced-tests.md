@@ -1846,11 +1846,12 @@ None was run again for this reading.
 - `TestAStoreThatWasAwayStillKeepsAKeyOutOfARecovery`: **accepted.** A removal that one store names is a question for the operator, and the test follows both answers.
 - `TestNoModeSeemsToShutOutUsersWhoStillGetIn`: **accepted.** It still demands that each mode which would shut a reader out is refused.
 
-## Room for the event loop's random clients: not yet read by a second model
+## Room for the event loop's random clients
 
 `TestRandomRequestsAreServedInOrderInTheLoopAndOutOfIt` ran 48 clients against a server with room for 256 connections. A head that comes in pieces counts for up to twenty,
 so on a loaded machine the server closed some to make room, as it should. With its process paused again and again, the test failed at least 4 of 96 runs. With room for 4,096 it
 passed all of 192. Its requests, seeds and checks are unchanged, and `TestAParkedConnectionIsClosedToMakeRoom` keeps a small server.
+A second model read the change, and accepts it: eviction was never this test's subject, and every check stands.
 
 ## Where a starved state machine pays
 
