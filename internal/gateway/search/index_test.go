@@ -10,6 +10,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -329,5 +330,31 @@ func TestALifecycleLeavesTheRulesAboutIndexes(t *testing.T) {
 			set := &entry.RuleSet{Rules: rules}
 			s.Check(err == nil && set.IndexRule("default/in/log").GetIndex() && set.IndexRule("default/out/log") == nil && set.ColdAfter("default/"+prefix) == int64(time.Hour), "the rules are %v: %v", rules, err)
 		}
+	})
+}
+
+func TestTheNewestLinesComeOnceForEachNameThoughTheirFileIsRenamed(t *testing.T) {
+	play(t, rig.Shape{}, 1, func(s *story) {
+		log := &modelFile{key: "in/log"}
+		s.write(log, 0, s.lines(4000))
+		q := search.Query{Bucket: "default", Prefix: "in/", Period: files.Always, Newest: true, Limit: 1, LimitPerFile: math.MaxInt64}
+		q.Encode = func(record []byte, m search.Match) []byte { return strconv.AppendInt(record, m.Offset, 10) }
+		var found collector
+		for turn := range 12 {
+			_, err := s.service.Search(context.Background(), q, &found)
+			s.Must(err)
+			next := "in/log." + strconv.Itoa(turn)
+			change(s.Cluster, catalog.Verb_VERB_RENAME, log.key, next)
+			log.key, q.After = next, found.cursor
+		}
+		s.Check(len(slices.Compact(slices.Clone(found.records))) == 12, "the lines were at %v", found.records)
+
+		q.After = search.Cursor{}
+		lines := len(s.find("in/", q, math.MaxInt))
+		for link := range 3 {
+			change(s.Cluster, catalog.Verb_VERB_LINK, log.key, "in/link."+strconv.Itoa(link))
+		}
+		linked := len(s.find("in/", q, 7))
+		s.Check(linked == 4*lines, "four names gave %d lines, and one %d", linked, lines)
 	})
 }

@@ -196,7 +196,10 @@ func (o *round) offerAll(s *segment) error {
 	if err != nil {
 		return err
 	}
-	name := xxhash.Sum64String(s.source.key)
+	var name uint64
+	if s.source.Info.OtherNames > 0 {
+		name = xxhash.Sum64String(s.source.key)
+	}
 	for _, f := range s.found {
 		if f.at == logline.NoTime {
 			f.at, seconds = seconds[0]*int64(time.Second), seconds[1:]

@@ -21,7 +21,7 @@ import (
 // A round keeps at most so many lines, and so many bytes of them.
 const mostShortlisted, shortlistBytes = 1 << 16, 16 << 20
 
-// rank orders the lines of all files, by time first. Name is the hash of a key, as a file may have several.
+// rank orders the lines of all files, by time first. Name is the hash of a key if a file has several. Otherwise it is zero, so that a rename moves no line.
 type rank struct {
 	At     int64
 	File   uint64
