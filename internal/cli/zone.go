@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"encoding/csv"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -51,23 +53,35 @@ func (a *app) zoneSetCommand() *cobra.Command {
 		Short: "Put racks into zones",
 		Long: `Put racks into zones. Racks that are not named stay where they are, but each rack
 with a store or a meta node must have a zone afterwards. The cluster then moves its
-data, replicas and panels in the background: "quarry zone list" shows how far it is.`,
+data, replicas and panels in the background: "quarry zone list" shows how far it is.
+A rack with a comma in its name goes in double quotes: 'north="row 1, left",b'.`,
 		Example: "  quarry zone set north=a,b east=c,d west=e,f",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			racksIn := map[string][]string{}
 			for _, arg := range args {
-				zone, racks, _ := strings.Cut(arg, "=")
-				for rack := range strings.SplitSeq(racks, ",") {
-					if rack = strings.TrimSpace(rack); zone == "" || rack == "" {
-						return usagef("%q is not like north=rack-1,rack-2", arg)
-					}
-					racksIn[zone] = append(racksIn[zone], rack)
+				zone, list, _ := strings.Cut(arg, "=")
+				racks := rackNames(list)
+				if zone == "" || racks == nil || slices.Contains(racks, "") {
+					return usagef("%q is not like north=rack-1,rack-2", arg)
 				}
+				racksIn[zone] = append(racksIn[zone], racks...)
 			}
 			return a.withClient(func(c *client.Client) error { return a.showZones(cmd, c, c.SetZones(cmd.Context(), racksIn)) })
 		},
 	}
+}
+
+// rackNames returns nil unless the list is one line of CSV.
+func rackNames(list string) (racks []string) {
+	reader := csv.NewReader(strings.NewReader(list))
+	reader.TrimLeadingSpace = true
+	if lines, err := reader.ReadAll(); err == nil && len(lines) == 1 {
+		for _, rack := range lines[0] {
+			racks = append(racks, strings.TrimSpace(rack))
+		}
+	}
+	return racks
 }
 
 // showZones follows a change, unless that has failed.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"cmp"
+	"encoding/csv"
 	"fmt"
 	"maps"
 	"regexp"
@@ -92,7 +93,23 @@ func (p Plan) checkPlannedZones(members []Member) error {
 	}
 	command := "quarry zone set"
 	for _, zone := range slices.Sorted(maps.Keys(racksIn)) {
-		command += " " + zone + "=" + strings.Join(racksIn[zone], ",")
+		command += " " + shellWord(zone+"="+rackList(racksIn[zone]))
 	}
 	return fmt.Errorf("the plan's zones are not the cluster's, and changing those moves data. To do so, run this against the running cluster, and then try again: %s", command)
+}
+
+// rackList is a line of CSV, as a rack's name may have a comma.
+func rackList(racks []string) string {
+	var line strings.Builder
+	_ = csv.NewWriter(&line).WriteAll([][]string{racks}) // It cannot fail.
+	return strings.TrimSuffix(line.String(), "\n")
+}
+
+var plainWord = regexp.MustCompile(`^[\w.,:=/-]+$`)
+
+func shellWord(text string) string {
+	if plainWord.MatchString(text) {
+		return text
+	}
+	return "'" + strings.ReplaceAll(text, "'", `'\''`) + "'"
 }
