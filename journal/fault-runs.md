@@ -1713,3 +1713,19 @@ a meta node's disk and a store's are gone, and another replica has restarted. Th
 
 A run of `.ci/run` on ffe5696f was stopped after eleven minutes, as other work had driven the load to 700, and nodes took nine seconds to start. Over a hundred tests on real clusters had failed, and those were not traced one by one.
 Three failures did not depend on the machine, or showed a fault of the test: the stripes' balance, the leader that is deaf to its peers, and the event loop's random clients.
+
+## Zones, by a tester who did not write them
+
+Real processes on one machine, 11 to 32 of them, with up to 75 files and four logs that were appended to and read throughout. No run gave wrong bytes or lost an acknowledged append.
+
+| run | before the fixes | after |
+|---|---|---|
+| a meta node comes back empty, and another zone is paused as soon as `zones.redundant` is true | **Failed** in four rounds of four: up to 12 of 16 puts got 503. The status took an answer for a vote | all 64 puts succeed |
+| `zone lost`, and then one of its four stores comes back | **Failed:** all cold files became three copies within 20 s | they stay stripes, also while each node is replaced in turn |
+| a drain while another zone is away | **Failed:** one copy stayed for two minutes, until its stripe was repacked. The scrub waited 90 s at each slab | drained in 37 s |
+| `zone set` with five crashes, and then each zone killed in turn | Held. Whenever the status said redundant, the layouts agreed | not run again |
+| two cells, five replicas and both classes: `zone set`, and each zone paused in turn | not run | Held |
+| `node add` with an `authority.json` from before `zone set` | not run | It learns the zones, and refuses what does not fit |
+
+Not mended, and from reading alone: a zone in which one or two stores are up is not waited for, so after five minutes stripes are repacked into a narrower code or copies, as far as there is room.
+Seen in a run: a drain that leaves a zone with two stores repacks them too, and while another zone is away the result is three copies until that is back.
