@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -32,6 +33,8 @@ type grep struct {
 	// The last inFile matches were in the file of this key.
 	key    string
 	inFile int64
+	// With a context of zero, the line behind a match is asked for only to learn of a gap.
+	onlyGaps, inGap bool
 }
 
 func (a *app) grepCommand() *cobra.Command {
@@ -104,6 +107,8 @@ func (g *grep) takeOptions(cmd *cobra.Command) error {
 		return usagef("a context is a number of lines, and not below zero")
 	} else if g.counts || g.names || g.quiet {
 		q.ContextBefore, q.ContextAfter = 0, 0
+	} else if q.ContextBefore == 0 && q.ContextAfter == 0 && !g.json && slices.ContainsFunc([]string{"after-context", "before-context", "context"}, cmd.Flags().Changed) {
+		g.onlyGaps, q.ContextAfter = true, 1
 	}
 	if q.ByEvent = g.by == "event"; !q.ByEvent && g.by != "commit" {
 		return usagef(`--by is "event" or "commit"`)
@@ -197,8 +202,11 @@ func (g *grep) expression(patterns []string) (string, error) {
 }
 
 func (g *grep) show(line client.Line) error {
-	hasContext := g.query.ContextBefore > 0 || g.query.ContextAfter > 0
-	if hasContext && !g.json && g.key != "" && (line.Apart || line.Key != g.key) {
+	hasContext, apart := g.query.ContextBefore > 0 || g.query.ContextAfter > 0, line.Apart || g.inGap
+	if g.inGap = g.onlyGaps && line.Context; g.inGap {
+		return nil
+	}
+	if hasContext && !g.json && g.key != "" && (apart || line.Key != g.key) {
 		if err := g.out.printText("--", ""); err != nil {
 			return err
 		}

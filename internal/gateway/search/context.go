@@ -113,15 +113,15 @@ func (a *surroundings) back(offset, lines int64) (int64, error) {
 	return offset, nil
 }
 
-// ahead returns the end of the lines that follow a match, up to the next match.
-func (a *surroundings) ahead(f found, lines int64) (int64, error) {
+// ahead returns the end of the lines that follow a match, up to the next match. Behind the last one of a file, any line is context.
+func (a *surroundings) ahead(f found, lines int64, isLast bool) (int64, error) {
 	_, end, err := a.lineAt(f.offset)
 	for ; lines > 0 && err == nil; lines-- {
 		m, next, err := a.lineAt(end)
 		if err != nil || next == end {
 			return end, err
 		}
-		if matches, err := a.matches(m, next); matches || err != nil {
+		if matches, err := a.matches(m, next); matches && !isLast || err != nil {
 			return end, err
 		}
 		end = next
@@ -153,7 +153,7 @@ func (a *surroundings) around(f found, q Query) (lines files.Range, err error) {
 			lines.From = int64(len(byteOrderMark))
 		}
 	}
-	lines.To, err = a.ahead(f, q.ContextAfter)
+	lines.To, err = a.ahead(f, q.ContextAfter, a.segment.source.reported+1 >= q.LimitPerFile)
 	return lines, err
 }
 
