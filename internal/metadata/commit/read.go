@@ -48,7 +48,8 @@ func (s *Panels) Read(ctx context.Context, group uint32, turn Turn, unaffected U
 			continue
 		}
 		witnessed := current.Await(ctx, s.rt, task.Forever)
-		if witnessed && !read.Quorum.Equal(s.host.Quorum(group)) {
+		// The stores' points were compared with the log. That speaks for the view only if no other leader has added to it.
+		if witnessed && (!read.Quorum.Equal(s.host.Quorum(group)) || !s.host.LeadsIn(group, read.Term)) {
 			view.Close()
 			continue
 		}

@@ -32,10 +32,13 @@ func (s *Panels) tellChanges(ctx context.Context, w *Contact, points []*timeline
 		return verdicts
 	}
 	for i, p := range points {
-		// A store that has more of this node's log has the entry only if that log still does. A new timeline may have replaced it.
+		kept := keepsEntry(w.Seen, tails[slices.Index(groups, p.Group)], p)
 		switch own := w.Seen.Of(p.Group); {
-		case keepsEntry(w.Seen, tails[slices.Index(groups, p.Group)], p), s.hasReached(w.Seen, p, p.Index) && s.host.Holds(p):
-			if !w.Seen.Unsaved && (own.Index >= p.Index || !w.Seen.TailsUnsaved) {
+		case kept, s.hasReached(w.Seen, p, p.Index):
+			// A store that has more of this node's log has the entry only if that log still does. A snapshot may have replaced it.
+			if !kept && !s.host.StillHas(p) {
+				verdicts[i] = witness.Objects
+			} else if !w.Seen.Unsaved && (own.Index >= p.Index || !w.Seen.TailsUnsaved) {
 				verdicts[i] = witness.Agrees
 			}
 		case own != nil && !s.host.Holds(own) && s.isHeard(w.Name):

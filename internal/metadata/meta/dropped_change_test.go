@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -22,19 +23,11 @@ func TestAChangeThatANewTimelineHasDroppedIsNotAcknowledged(t *testing.T) {
 		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
 			c.Must(c.Write(catalog.Verb_VERB_PUT, "default/old", 0, nil))
 			c.Sleep(3 * time.Second)
-			leader := c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[1].Replicas[0]).Name
-			others := slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == leader })
-			ignorant, forgetful := others[0], others[1]
+			leader, ignorant, forgetful := leaderAndFollowers(c)
 			cutMetasFromStores(c)
 			c.Isolate(ignorant)
 			folder, identity := c.Copy(forgetful), c.IdentityDisk(forgetful).Clone()
-			answer, target := &meta.Response{}, c.Meta.Roster().Node(leader).Target()
-			c.Runtime.Go(func() { // A client would send it again, to the next leader.
-				put := &catalog.Change{Verb: catalog.Verb_VERB_PUT, Target: &catalog.Target{Name: "default/new"}, Key: make([]byte, catalog.KeyBytes)}
-				batch := &catalog.Batch{Commands: []*catalog.Command{{Kind: &catalog.Command_Change{Change: put}}}}
-				request := &meta.ProposeRequest{Group: 1, Command: rpc.Marshal(batch)}
-				c.Must(c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: "meta.propose"}, request, answer))
-			})
+			answer := putAt(c, leader, "default/new")
 			c.Sleep(100 * time.Millisecond)
 
 			c.Processes[leader].Pause()
@@ -42,10 +35,7 @@ func TestAChangeThatANewTimelineHasDroppedIsNotAcknowledged(t *testing.T) {
 			c.Restore(forgetful, folder)
 			c.RestoreIdentity(forgetful, identity)
 			c.Start(forgetful)
-			c.Heal()
-			for _, store := range allStores {
-				c.Cut(leader, store)
-			}
+			cutOnlyFromStores(c, leader)
 			c.Until("a new timeline", time.Minute, func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/old", 0, nil) == nil })
 			c.Processes[leader].Resume()
 			c.Sleep(late)
@@ -57,4 +47,115 @@ func TestAChangeThatANewTimelineHasDroppedIsNotAcknowledged(t *testing.T) {
 			c.Check(answer.Status == meta.Status_STATUS_UNKNOWN && len(answer.Results) == 0, "a change that was dropped got the answer %v", answer)
 		})
 	}
+}
+
+// Here the follower goes back with its memory, so the next leader fills the change's place within the same timeline. Only the log shows
+// that, and the old leader loses its log to a snapshot. Only then can it tell the stores of anything.
+func TestAChangeThatItsOwnTimelineHasDroppedIsNotAcknowledged(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
+		writes := func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/old", 0, nil) == nil }
+		c.Check(writes(), "no write")
+		c.Sleep(3 * time.Second)
+		leader, ignorant, forgetful := leaderAndFollowers(c)
+		c.Cut(ignorant, forgetful)
+		c.Cut(forgetful, ignorant)
+		revert := c.SnapshotMachine(forgetful)
+		c.Sleep(time.Second)
+		cutMetasFromStores(c)
+		c.Isolate(ignorant)
+		answer := putAt(c, leader, "default/new")
+		c.Sleep(100 * time.Millisecond)
+
+		c.Processes[leader].Pause()
+		revert()
+		cutOnlyFromStores(c, leader)
+		for range 6 {
+			c.Until("a new leader", time.Minute, writes)
+		}
+		for _, name := range []string{ignorant, forgetful} {
+			c.FlushState(name)
+			c.CutPower(name)
+			c.Start(name)
+			c.Until("a restart", time.Minute, writes)
+		}
+		c.Carry = func(_ context.Context, from string, message rpc.Message) error {
+			if _, tells := message.(*timeline.Updates); tells && from == leader {
+				return rpc.ErrNotSent
+			}
+			return nil
+		}
+		c.Processes[leader].Resume()
+		c.Heal()
+		c.Sleep(2 * time.Second)
+		c.Carry = nil
+		c.Sleep(15 * time.Second)
+
+		_, found := c.Files.Stat(context.Background(), "default/new")
+		c.Check(errors.Is(found, files.ErrNotFound), "the change was not dropped: %v", found)
+		c.Check(answer.Status == meta.Status_STATUS_UNKNOWN && len(answer.Results) == 0, "a change that was dropped got the answer %v", answer)
+	})
+}
+
+// A follower that has gone back with its memory confirms a read for a deposed leader. That catches up while it waits for the stores,
+// so it has all that they know of. The view that it took before does not.
+func TestALeaderThatCatchesUpDuringAReadDeniesNoWrite(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/old", 0, nil))
+		c.Sleep(3 * time.Second)
+		leader, knowing, forgetful := leaderAndFollowers(c)
+		c.Processes[leader].Pause()
+		c.Isolate(leader)
+		revert := c.SnapshotMachine(forgetful)
+		c.Until("a new leader", time.Minute, func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/new", 0, nil) == nil })
+		c.Sleep(time.Second)
+
+		cutOnlyFromStores(c, leader)
+		c.Isolate(knowing)
+		revert()
+		c.Processes[leader].Resume()
+		query := &catalog.Query{Kind: &catalog.Query_FileQuery{FileQuery: &catalog.FileQuery{Target: &catalog.Target{Name: "default/new"}}}}
+		answer := sendTo(c, leader, "meta.ask", &meta.AskRequest{Shard: 1, Queries: []*catalog.Query{query}})
+		c.Sleep(50 * time.Millisecond)
+		cutOnlyFromStores(c, leader)
+		c.Sleep(500 * time.Millisecond)
+		c.Heal()
+		c.Sleep(15 * time.Second)
+
+		right, err := c.Meta.Ask(context.Background(), 1, query)
+		c.Check(err == nil && right.Outcome() == catalog.Outcome_OUTCOME_DONE, "the shard answers %v, %v", right, err)
+		for _, got := range answer.Answers {
+			c.Check(got.Outcome() == catalog.Outcome_OUTCOME_DONE, "a read after the write got %v", got)
+		}
+	})
+}
+
+func leaderAndFollowers(c *rig.Cluster) (leader, first, second string) {
+	leader = c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[1].Replicas[0]).Name
+	others := slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == leader })
+	return leader, others[0], others[1]
+}
+
+// cutOnlyFromStores heals all other cuts.
+func cutOnlyFromStores(c *rig.Cluster, name string) {
+	c.Heal()
+	for _, store := range allStores {
+		c.Cut(name, store)
+	}
+}
+
+func putAt(c *rig.Cluster, node, name string) *meta.Response {
+	put := &catalog.Change{Verb: catalog.Verb_VERB_PUT, Target: &catalog.Target{Name: name}, Key: make([]byte, catalog.KeyBytes)}
+	batch := &catalog.Batch{Commands: []*catalog.Command{{Kind: &catalog.Command_Change{Change: put}}}}
+	return sendTo(c, node, "meta.propose", &meta.ProposeRequest{Group: 1, Command: rpc.Marshal(batch)})
+}
+
+// sendTo makes one call, whose answer is filled in later. A client would send it again, to the next leader.
+func sendTo(c *rig.Cluster, node, route string, request rpc.Message) *meta.Response {
+	answer, target := &meta.Response{}, c.Meta.Roster().Node(node).Target()
+	c.Runtime.Go(func() {
+		c.Must(c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: route}, request, answer))
+	})
+	return answer
 }

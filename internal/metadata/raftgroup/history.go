@@ -136,6 +136,24 @@ func (h *Host) HasEntry(p *timeline.Point) (has bool) {
 	return has
 }
 
+// StillHas reports whether an entry that this node's replica once had is surely in its log or state. Holds goes by
+// the timeline once a snapshot has replaced the log, and so takes any entry in that place for this one.
+func (h *Host) StillHas(p *timeline.Point) (has bool) {
+	g := h.group(p.Group)
+	g.look(func() {
+		term, stamp, found := g.entryAt(p.Index)
+		has = g.holds(p) && (found && term == p.Term && (p.Stamp == 0 || stamp == p.Stamp) || !found && g.leadsIn(p.Term))
+	})
+	return has
+}
+
+// LeadsIn reports whether this node still leads a group in a term. Its log has then only grown by its own entries.
+func (h *Host) LeadsIn(group uint32, term uint64) (leads bool) {
+	g := h.group(group)
+	g.look(func() { leads = g.leadsIn(term) })
+	return leads
+}
+
 // point describes an entry that has been applied.
 func (g *group) point(index, term uint64) *timeline.Point {
 	p := g.history.Point(g.id, index, term)

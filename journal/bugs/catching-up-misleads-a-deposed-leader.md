@@ -1,0 +1,23 @@
+# A deposed leader that caught up acknowledged a dropped change, and answered a stale read
+
+**Found by** the second reading of [the fix of a dropped change](dropped-change-is-acknowledged.md), and shown in simulated time only. Both causes are in 87df9c45 too.
+
+**How it showed.** Each story has a leader that stands still and cannot reach the stores, and a follower that goes back with its memory.
+
+- The next leader filled the place of an unwitnessed change without a new timeline. The old leader then installed a snapshot, and acknowledged the change.
+- The follower confirmed a read for the old leader, which took its view, caught up, and only then reached the stores. It denied a file that had been acknowledged before the read began.
+
+**Cause.** The stores' points are compared with the log as it is when they answer, but the entry and the view were older. `Holds` cannot tell: once the log has gone, it knows only timelines and indexes.
+After `quarry recover` it takes any earlier point for held.
+
+**Fix.** A later point speaks for an entry only if the replica still knows that entry's term and stamp, or still leads its term. Otherwise the answer is "unknown" at once.
+A read counts only if the node still leads its term when the panel has agreed.
+
+**Tests.** `TestAChangeThatItsOwnTimelineHasDroppedIsNotAcknowledged` and `TestALeaderThatCatchesUpDuringAReadDeniesNoWrite`. No test has the recovery, and the Spin models were not extended.
+
+**Cost.** One look at the group for each confirmed read. A read that is under way at a handover goes to the next leader.
+
+**Left open.**
+
+- `tellBeforeLoan` also takes a later point of the same timeline for agreement. So a forked replica of the root group might lend a roster with an edit that nobody was told of. This was not tried.
+- If nobody restarts after the first story, the shard elects no leader once the old one is back, for 150 s at least. The fault model allows that stop, but the status only says to wait.
