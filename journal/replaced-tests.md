@@ -1856,14 +1856,19 @@ A second model read the change, and accepts it: eviction was never this test's s
 ## Where a starved state machine pays
 
 The rig's `WriteCost` stands for a starved meta node, and was charged when a batch reached the key-value store. Since [every replica buffers its batches](side-files.md), that is no longer while they are applied.
-So it is charged for the same records when a batch is committed to the buffer. The tests, their limits and `HungState` are unchanged. No second model has read this change.
+So it is charged for the same records when a batch is committed to the buffer. The tests, their limits and `HungState` are unchanged.
 
-## With one leader and no cadence: not yet read by a second model
+A second model **accepted it,** by reading. The cost again falls on the applier, which is what those tests starve. Records that a hot table or a side file takes are not charged.
+
+## With one leader and no cadence
 
 - The tests of the cadence went with it. `commit/rounds_test.go` checks what replaces it, and that shared checks of the time are asked after their notices.
 - `TestShardsLeaveAMetaNodeWithAFullDisk` waited for meta-1 to lead a shard, which it need never do under load. It now fills the disk of the node that leads most.
 - `TestAConfirmedRemovalEndsOnlyTheNodeThatWasNamed` removes a running repacker, and failed if that heard of it, and rightly ended, before the script did. It is now stopped before the last recovery, as in the tests beside it.
 - `TestNoPowerCutLosesAWriteOrMakesAFolderLookOld` has frames that are too large for the marks. Those grew from 300 to 1,100 KiB with the limit.
+
+A second model **accepted the last three,** by reading. The first was weaker: `commit/rounds_test.go` has a stand-in for the host, so nothing checked that the host's own question is a new one, or that a leader's slow disk
+holds up no entry. `raftgroup/timecheck_test.go` has both again.
 
 ## The expiry that a file reports while the time is in doubt
 
@@ -1871,4 +1876,6 @@ Seed 37 of `TestSeeds` failed once its history had shifted. A leader's clock was
 A file that was written then reported an expiry 435 ms later than its TTL, as [the documents](../docs/availability.md#when-a-shard-cannot-tell-the-time) allow. The model knew nothing of that.
 
 It now lets a file report an expiry that is later by at most the clock's error, and only if it was changed while a meta node's clock was wrong during another fault.
-The times until which a file may be served, and from which it may be gone, are unchanged. So are the seeds and the faults. No second model has read this change.
+The times until which a file may be served, and from which it may be gone, are unchanged. So are the seeds and the faults.
+
+A second model **accepted it,** by reading: only the reported expiry has slack, and only towards later. It is a little wider than its cause, as any second fault counts, and the file keeps the slack through later changes.

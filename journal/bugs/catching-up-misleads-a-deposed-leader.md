@@ -1,6 +1,6 @@
 # A deposed leader that caught up acknowledged a dropped change, and answered a stale read
 
-**Found by** the second reading of [the fix of a dropped change](dropped-change-is-acknowledged.md), and shown in simulated time only. Both causes are in 87df9c45 too.
+**Found by** the second reading of [the fix of a dropped change](dropped-change-is-acknowledged.md), and shown in simulated time only. Both tests fail on 87df9c45 too.
 
 **How it showed.** Each story has a leader that stands still and cannot reach the stores, and a follower that goes back with its memory.
 

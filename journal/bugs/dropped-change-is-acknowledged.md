@@ -12,3 +12,5 @@ The shard rightly began a new timeline without the change. When the old leader w
 **Test.** `TestAChangeThatANewTimelineHasDroppedIsNotAcknowledged`.
 
 **Cost.** One more look at the log, for a store that has not simply kept what it was sent.
+
+**A second model** found that its test fails on 87df9c45, and that the fix was [not whole](catching-up-misleads-a-deposed-leader.md). It accepted the short cut `keepsEntry`, which compares the entry's own term and stamp.
