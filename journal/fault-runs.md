@@ -1729,3 +1729,21 @@ Real processes on one machine, 11 to 32 of them, with up to 75 files and four lo
 
 Not mended, and from reading alone: a zone in which one or two stores are up is not waited for, so after five minutes stripes are repacked into a narrower code or copies, as far as there is room.
 Seen in a run: a drain that leaves a zone with two stores repacks them too, and while another zone is away the result is three copies until that is back.
+
+## Searches with an index, against GNU grep and a script
+
+On e3c351df and the two fixes below, with three gateways and nine stores on four cores. The script had its own copy of the bytes: generated text, CRLF, JSON and envelopes with escapes, and two real logs.
+They had overwrites, truncations, holes and lines across chunks, and some were S3's copies. The searches were random, with case, Unicode, parts of ids, fields, event times, context, the newest order and cursors.
+
+| run | result |
+|---|---|
+| 383 searches | Right, but **weak:** the Kelvin sign or the long s stood in most bands, so little was ruled out. The rows below had them rarely |
+| 2,417 searches: after repacks, a later rule, 6+3 stripes, a restore, an ingest, and with two stores dead | All right. Indexes ruled out 11 to 60 % of the bytes |
+| 75 searches for odd JSON, times and long lines, with an index and without | The same answers |
+| an index overwritten in one, two and all three copies | Right, and with all three the file was scanned. A first try hit the data instead, and rightly gave `data_lost` |
+| 29 searches in 270 to 300 MiB, against GNU grep, with gateways under the race detector. 18 were beside 16 kills and pauses of gateways | All right, and no race. In the first eleven, gateways did 112 shares |
+| keys for one prefix, with another's prefix, file id and cursor, and two of them at once | No line of another file |
+| 200 searches with random flags, against GNU grep | **21 differed:** [context](bugs/context-differs-from-grep.md). None did after the fix |
+| `--newest` in answers of four lines, with renames between | **Failed:** [it repeated lines](bugs/newest-lines-repeat-after-a-rename.md) |
+| after that fix, 8 searches of 288,000 lines with `--newest` or `-A1`, beside renames, appends, repacks and 8 kills and pauses of gateways | No line lost or repeated |
+| `quarry bench index` | Not finished: it waited for repacks, which had been paused |
