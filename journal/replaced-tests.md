@@ -1851,6 +1851,8 @@ None was run again for this reading.
 `TestRandomRequestsAreServedInOrderInTheLoopAndOutOfIt` ran 48 clients against a server with room for 256 connections. A head that comes in pieces counts for up to twenty,
 so on a loaded machine the server closed some to make room, as it should. With its process paused again and again, the test failed at least 4 of 96 runs. With room for 4,096 it
 passed all of 192. Its requests, seeds and checks are unchanged, and `TestAParkedConnectionIsClosedToMakeRoom` keeps a small server.
+
+A second model **accepted it,** by reading. Every answer, the order and the release of all room are demanded as before. The test never allowed for an eviction, and that has its own test.
 A second model read the change, and accepts it: eviction was never this test's subject, and every check stands.
 
 ## Where a starved state machine pays

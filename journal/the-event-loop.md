@@ -47,6 +47,7 @@ An append then cost half as much again, probably in misses of the caches, so the
 With 70,000 a second offered on the four cores, an append took 39 and 50 µs where it had taken 53 and 63. That trial took the latest reply first; the final form, which keeps their order, took 46 in one run.
 
 But the shedder then no longer sees the queue, and would refuse nothing in a surge. So the loop tells it how many wait, and for how long (`Shedder.NoteBacklog`).
+Behind that queue the keys' shares are those of the last few thousand requests. Going by the few in flight refused a quiet key during another's flood.
 In the shedder's model a queue that is served by priority also rings for a while after a surge, if nine tenths of the work come after the reply. With the third that the profile shows, it does not.
 
 ## What failed, or was left

@@ -25,6 +25,8 @@ type Shedder struct {
 	overload overload
 	// keys counts those that have requests in the Limit or waiting for it.
 	keys int
+	// askers counts only while there is a backlog.
+	askers askers
 }
 
 // NewShedder returns a Shedder in front of a new Limit.
@@ -52,13 +54,13 @@ func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, e
 	l, permit := s.Limit, Permit{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
 	l.mu.Lock()
 	a := l.account(key)
-	if s.refuses(a, permit.began) {
+	if s.refuses(key, a, permit.began) {
 		l.forgetIfIdle(a)
 		l.mu.Unlock()
 		l.noteRefusal(key)
 		return Permit{}, ErrOverloaded
 	}
-	s.admit(a, permit.began)
+	s.admit(key, a, permit.began)
 	grown := permit.claim.growAtOnce(a, weight)
 	if l.mu.Unlock(); grown {
 		return permit, nil
@@ -76,11 +78,11 @@ func (s *Shedder) TryAcquire(key Key, weight int64) (_ Permit, ok bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	a := l.account(key)
-	if s.refuses(a, permit.began) || !permit.claim.growAtOnce(a, weight) {
+	if s.refuses(key, a, permit.began) || !permit.claim.growAtOnce(a, weight) {
 		l.forgetIfIdle(a)
 		return Permit{}, false
 	}
-	s.admit(a, permit.began)
+	s.admit(key, a, permit.began)
 	return permit, true
 }
 
@@ -92,7 +94,7 @@ func (s *Shedder) Sheds(key Key) bool {
 	l, now := s.Limit, s.Limit.rt.Elapsed()
 	l.mu.Lock()
 	a := l.account(key)
-	refused := s.refuses(a, now)
+	refused := s.refuses(key, a, now)
 	l.forgetIfIdle(a)
 	if l.mu.Unlock(); refused {
 		l.noteRefusal(key)
@@ -101,11 +103,13 @@ func (s *Shedder) Sheds(key Key) bool {
 }
 
 // refuses spares a key that has no more than an equal share, so that the excess is taken from those who cause it.
-func (s *Shedder) refuses(a *account, now time.Duration) bool {
+// Behind a backlog, too few may be in flight to show the shares.
+func (s *Shedder) refuses(key Key, a *account, now time.Duration) bool {
 	o := &s.overload
-	refused := o.full(now) && a.permits*s.keys >= min(o.limit, o.inFlight)
+	refused := o.full(now) && (a.permits*s.keys >= o.limit || o.inFlight < o.limit && s.askers.hasShare(key))
 	if refused {
 		o.refusedAt = now
+		s.noteAsker(key)
 	}
 	if shedding := o.limit > 0; shedding != s.shedding.Load() {
 		s.shedding.Store(shedding)
@@ -113,7 +117,14 @@ func (s *Shedder) refuses(a *account, now time.Duration) bool {
 	return refused
 }
 
-func (s *Shedder) admit(a *account, now time.Duration) {
+func (s *Shedder) noteAsker(key Key) {
+	if s.overload.backlog > 0 {
+		s.askers.note(key)
+	}
+}
+
+func (s *Shedder) admit(key Key, a *account, now time.Duration) {
+	s.noteAsker(key)
 	s.overload.begin(now)
 	if a.permits++; a.permits == 1 {
 		s.keys++

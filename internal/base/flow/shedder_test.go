@@ -318,3 +318,26 @@ func TestAQueueInFrontCountsAsOneWithin(t *testing.T) {
 	t.Run(withBacklog+" two keys", TestOnlyTheKeyThatSurgesIsRefused)
 	t.Run(withBacklog+" slow start", TestASlowStartFromIdleIsNotShed)
 }
+
+// No other request is ever in flight here, so only the past shows whose the backlog is.
+func TestAQuietKeyIsNotRefusedForAnothersBacklog(t *testing.T) {
+	refused := map[flow.Key]int{}
+	err := sim.NewWorld(1).Run(func(rt *sim.Process) {
+		shedder := flow.NewShedder(rt, waitForever)
+		shedder.NoteBacklog(connections, time.Second)
+		keys := slices.Concat(slices.Repeat([]flow.Key{"busy"}, 40), slices.Repeat([]flow.Key{"quiet"}, 10))
+		for rt.Elapsed() < 5*time.Second {
+			for _, key := range slices.Backward(keys) {
+				task.Sleep(context.Background(), rt, 200*time.Microsecond)
+				if permit, err := shedder.Acquire(context.Background(), key, 1); err != nil {
+					refused[key]++
+				} else {
+					permit.Release()
+				}
+			}
+		}
+	})
+	if err != nil || refused["busy"] == 0 || refused["quiet"] > 0 {
+		t.Errorf("refused: %v; error: %v", refused, err)
+	}
+}
