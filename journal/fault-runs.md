@@ -1747,3 +1747,19 @@ They had overwrites, truncations, holes and lines across chunks, and some were S
 | `--newest` in answers of four lines, with renames between | **Failed:** [it repeated lines](bugs/newest-lines-repeat-after-a-rename.md) |
 | after that fix, 8 searches of 288,000 lines with `--newest` or `-A1`, beside renames, appends, repacks and 8 kills and pauses of gateways | No line lost or repeated |
 | `quarry bench index` | Not finished: it waited for repacks, which had been paused |
+
+## The event loop, primed staging and rows, by a second model
+
+Real processes on four busy cores, with data in memory: five stores, and two gateways, one of them with HTTPS. Up to 400 raw connections of four keys made 2,000 to 7,000 appends a second.
+They mixed conditions, expiries, types, repeats, pipelines, requests cut at random places, and hang-ups. Each answer was held against a model, and each file's bytes against the record. Once each.
+
+| run | result |
+|---|---|
+| no faults, three runs | Held for 160,552 successes. Each whole request whose client had left was carried out, and no partial one |
+| gateways killed, stopped and paused; stores killed and paused | Held for 199,275 records |
+| gateways with the race detector; they, stores and a meta node paused | Held for 56,491 records, and no race |
+| each primer rotten in two of three copies; later a store emptied; gateways restarted | Every record was read, and repair healed the slabs. A backup restored the 852 files that were compared |
+| one primer rotten in all copies | Reads used the same primer from another slab. `fsck` named the files once the slab was sealed, and a repack saved them all. A primer that is in no other slab was not tried |
+| keys revoked on kept connections; puts that lay in a paused gateway | 401 within 0.3 s, also for half a body; 503, and no later write undone. The first check sent appends, and failed wrongly: those are carried out despite a later write |
+| the same text under another key, and in another bucket | 349 and 411 stored bytes of 411, against 29 for its owner. Within 40 s of its deletion a plain search found it in no slab |
+| 10,000 connections of one key, without a pause, at a gateway on one core, beside a quiet key | **Failed** in three of five runs: the quiet key got 37 to 48 refusals. With [the fix](the-event-loop.md), four runs had none, and a fifth had one answer that was no success, whose status was not recorded. It still waits 0.5 to 1.5 s behind the flood, as it did before the backlog stayed in the sockets |
