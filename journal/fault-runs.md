@@ -1763,3 +1763,19 @@ They mixed conditions, expiries, types, repeats, pipelines, requests cut at rand
 | keys revoked on kept connections; puts that lay in a paused gateway | 401 within 0.3 s, also for half a body; 503, and no later write undone. The first check sent appends, and failed wrongly: those are carried out despite a later write |
 | the same text under another key, and in another bucket | 349 and 411 stored bytes of 411, against 29 for its owner. Within 40 s of its deletion a plain search found it in no slab |
 | 10,000 connections of one key, without a pause, at a gateway on one core, beside a quiet key | **Failed** in three of five runs: the quiet key got 37 to 48 refusals. With [the fix](the-event-loop.md), four runs had none, and a fifth had one answer that was no success, whose status was not recorded. It still waits 0.5 to 1.5 s behind the flood, as it did before the backlog stayed in the sockets |
+
+## The rebuilt commit path, by a tester
+
+The outside check with further episodes: kills and power cuts of all meta nodes as an image appears, repeats of thousands of old keys, faults of the leader, emptied folders, damaged side files and backups.
+Three meta nodes, on a busy machine, once each. No run waited for orphans. The first two are of e3416c56, and the others have [the fix](bugs/catching-up-misleads-a-deposed-leader.md) that reading found.
+
+| run | result |
+|---|---|
+| a trial at 540 appends a second | Held |
+| 7,751 a second, 13 faults, two backups | Held: 2,001,389 appends. Only one fault met a save |
+| 25,555 a second, 34 faults, seven of them in a save | Held: 9,267,264 appends |
+| an upgrade from 87df9c45 node by node, then damaged side files | **No verdict:** the disks' images ran out of room |
+| that upgrade alone, at 8,087 a second, with 680,438 answers of 429 | None lost or doubled, but **two checks failed.** 29 appends whose clients hung up were not carried out, while all nodes still ran 87df9c45. And a follow ended with `shutdown` after a SIGTERM that the new episode had not told the checker of |
+
+A meta node refused to start on side files that were missing, short, older, flipped or another's, and named the file. In four further tries, and in four on a single node, it started.
+Its store had probably not yet named those files, or they had not changed, but that was not verified. The 10,000 or so keys that were then repeated in the clusters got their first answers.
