@@ -43,3 +43,8 @@ All but the race detector ends within 15 minutes. In it, `test/simulation` takes
 and then to start the rest a little sooner. Shorter leases as a cluster's setting were not built: dozens of constants depend on each other, and the waiting no longer bounds the run.
 
 An earlier run, beside other work at a load of over 900, was stopped after ten minutes. About twenty tests on real clusters had failed by then, and their causes were not traced. All passed in the run above.
+
+## Priorities
+
+One run failed in a fault trial while the short tests ran beside it, so the other clusters now give way to the trials. The simulation under the race detector has a stage of its own, from the start.
+The stages that only compute run in the idle scheduling class: they have hundreds of threads, which together outweighed a real node even at the lowest niceness.

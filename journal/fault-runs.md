@@ -1779,3 +1779,16 @@ Three meta nodes, on a busy machine, once each. No run waited for orphans. The f
 
 A meta node refused to start on side files that were missing, short, older, flipped or another's, and named the file. In four further tries, and in four on a single node, it started.
 Its store had probably not yet named those files, or they had not changed, but that was not verified. The 10,000 or so keys that were then repeated in the clusters got their first answers.
+
+## The outside checks on the rebuilt data and commit paths
+
+On 32 cores that other work kept at a load of 100 to 600. Once each. The main job's 11,000 requests a second turn on primers, the event loop, hot files and the one leader.
+
+| commit | run | result |
+|---|---|---|
+| bf7b21f4 | the main job, seed 402917, all eleven parts | Held. With three replicas: 92 faults, 2,258,340 appends saved and none lost |
+| 093f2159 | the strict history check, seed 771203, all five parts | Held: 215 faults, 3,797,320 cases |
+| e3c351df | `test/faults`, `test/lifecycle` and `test/upgrade` | Passed |
+| 093f2159 | `test/api` under the race detector, beside both checks | **Failed** in eleven tests. Nine got "overloaded", as commits had waited for over three seconds. Two lacked appends whose clients had hung up, probably for the same reason. It found no race |
+
+The outside checks know nothing yet of zones, indexes or checkpoints. Those have the runs above, and tests of their own.
