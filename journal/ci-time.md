@@ -44,7 +44,10 @@ and then to start the rest a little sooner. Shorter leases as a cluster's settin
 
 An earlier run, beside other work at a load of over 900, was stopped after ten minutes. About twenty tests on real clusters had failed by then, and their causes were not traced. All passed in the run above.
 
-## Priorities
+## Back to taking turns
 
-One run failed in a fault trial while the short tests ran beside it, so the other clusters now give way to the trials. The simulation under the race detector has a stage of its own, from the start.
-The stages that only compute run in the idle scheduling class: they have hundreds of threads, which together outweighed a real node even at the lowest niceness.
+**The overlap above was given up, and the aim of 15 minutes with it.** Its next run failed in a fault trial, while the short tests ran beside that.
+*Wrong guess:* that priorities would mend it. The other clusters got a niceness of 5, the computing stages the idle scheduling class, and the simulation under the race detector started at once.
+Then 29 short tests failed, most as commits had waited for seconds, and some task waited for the disk 90 % of the time. Compiling and an outside check ran meanwhile. A starved task that holds up the file system's journal is another suspect; neither was isolated.
+
+So all compiling now ends first, and the stages with real clusters take four turns. Only the models and the simulations run beside them. A run that fails by chance costs more than the minutes that it saves.

@@ -1709,7 +1709,7 @@ a meta node's disk and a store's are gone, and another replica has restarted. Th
 - **A folder's lifetime of a second had passed** before the mount's test set it. The test now takes the shortest of four lifetimes that is accepted.
 - **"Keeps serving" was broken** in `TestPromisesHoldWhileTheClusterChanges`, by the sixth append of one batch to a name that was being rotated. It ended 1.7 s after a dead rack had come back, and no other write was late.
   The record was not kept, and **the cause is not known.** Ten runs of those two faults, at a load of 60 to 160, had no append, link or rename of over 1.7 s. It looks like [the slow commits of a starved machine](bugs/contended-renames-wait-out-a-dead-rack.md),
-  and the short tests had run beside it at the same priority. They now give way to it. The test is unchanged.
+  and the short tests had run beside it. They [no longer do](ci-time.md#back-to-taking-turns). The test is unchanged.
 
 A run of `.ci/run` on ffe5696f was stopped after eleven minutes, as other work had driven the load to 700, and nodes took nine seconds to start. Over a hundred tests on real clusters had failed, and those were not traced one by one.
 Three failures did not depend on the machine, or showed a fault of the test: the stripes' balance, the leader that is deaf to its peers, and the event loop's random clients.
@@ -1788,6 +1788,8 @@ On 32 cores that other work kept at a load of 100 to 600. Once each. The main jo
 |---|---|---|
 | bf7b21f4 | the main job, seed 402917, all eleven parts | Held. With three replicas: 92 faults, 2,258,340 appends saved and none lost |
 | 093f2159 | the strict history check, seed 771203, all five parts | Held: 215 faults, 3,797,320 cases |
+| a4b2d8cc | the main job, seed 615482 | Nine parts held, among them those with three and five replicas. Two **did not run,** as the checker's build cache had been emptied |
+| 7f18ffca | `.ci/run`, beside the end of that check | **Failed** in 29 short tests and in the copy of a cluster of eca90d5, and was stopped. [The disk was overloaded](ci-time.md#back-to-taking-turns) |
 | e3c351df | `test/faults`, `test/lifecycle` and `test/upgrade` | Passed |
 | 093f2159 | `test/api` under the race detector, beside both checks | **Failed** in eleven tests. Nine got "overloaded", as commits had waited for over three seconds. Two lacked appends whose clients had hung up, probably for the same reason. It found no race |
 
