@@ -458,3 +458,40 @@ Each is the median of three runs, with their range.
 | `(?i)error\|timeout` | 4.7 (4.6 to 4.7) | 3.7 (3.1 to 4.1) |
 
 Beside 25,000 appends a second, for 15 s on a real disk, searches ran at 1.0 GB/s and the appends had a p99 of 29 to 43 ms.
+
+## Appends as released in 87df9c45
+
+These stood until [the paths were rebuilt](rebuilding-the-paths.md).
+
+**50,000 appends a second settle for five minutes. 60,000 settled in only one run of three, and neither did for fifteen minutes. The aim of 120,000 is missed.**
+
+    DRIVER_CORES=8 scripts/bench.sh appends --rate 50000 --duration 5m
+
+| appends a second; machine | 50,000; A | 60,000; A | 60,000; B |
+|---|---|---|---|
+| verdict | settled | settled | **not settled** |
+| append p50, ms | 13.6 | 14.7 | 15.1 |
+| append p99, ms | 34 | 38 | **105** |
+| the slowest append, ms | 901 | 799 | 885 |
+| a read's first byte, p99, ms | 18 | 19 | 35 |
+| failed requests | none | none | none |
+| server CPU an append, repacking included, µs | 241 | 226 | 233 |
+| peak memory of all nodes, GB | 5.3 | 5.4 | 5.6 |
+| core-seconds that the host withheld | 5 | 5 | 17 |
+
+With `--duration 15m`, once each on a third machine, the p99 was **57 ms** at 50,000 and **1,188 ms** at 60,000. No request failed, and repacking kept up. [Its disk stalled](minutes-of-appends.md#fifteen-minutes) several times in each run.
+
+Two more runs on B, at 60,000 and 70,000, were stopped after three minutes, as several stretches of ten seconds had had a p99 over 100 ms. [A slightly earlier build](what-bounds-the-rate.md#five-minutes) settled at 50,000 in three runs of three.
+Above that rate the cluster keeps up, but on some machines [the disk stalls about every 35 s](minutes-of-appends.md#five-minutes), which spoils the p99.
+
+These loads **all miss their aims.** Each ran once, with `--quick`:
+
+| `scripts/bench.sh appends` | aim | p50, ms | p99, ms |
+|---|---|---|---|
+| `--rate 35000 --duration 60s`, in the production shape with `DRIVER_CORES=6` | 80,000, settled | 24 | **51** |
+| `--rate 150000 --batch 256 --duration 20s` | 300,000, with a p99 of 50 ms | 49 | **1,483** |
+| `--rate 15000 --size long --pulse 1s --connections 1000 --duration 50s`, which is 150 MB/s in bursts | settled | 18 | **72** |
+
+No append failed. The batches fell behind, so that 139,000 a second got through. A time limit ended the first run while it verified its files, after the load.
+
+In [three more runs of those batches](minutes-of-appends.md#batches), the p99 was 3,867, 3,277 and 373 ms, and up to 8 % were refused.
