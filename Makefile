@@ -40,7 +40,7 @@ TEST_COMMAND ?= go test
 GO_TEST       = $(TEST_COMMAND) -timeout 60m $(TURNS) $(TESTFLAGS)
 
 .PHONY: packages gotestsum shippers compile compile-race test-long-attacks test-long-clusters test-long-simulated test-long-rest
-.PHONY: build demo dist test test-long test-tools test-compare test-memory test-cells test-known-bugs race race-simulated lint models simulation generate protocol protocol-amend clean
+.PHONY: build demo dist test test-long test-tools test-compare test-memory test-cells test-known-bugs race race-apis race-simulated lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -112,7 +112,11 @@ test-known-bugs:
 
 # The tests on test/rig skip themselves here. The detector slows the nodes so much that more packages at once would starve them.
 race:
-	$(GO_TEST) $(or $(TURNS),-p=8) -race -short $(filter-out %/test/simulation,$(PACKAGES))
+	$(GO_TEST) $(or $(TURNS),-p=8) -race -short $(filter-out %/test/simulation %/test/api %/test/s3,$(PACKAGES))
+
+# Each of these has dozens of clients share one cluster, which under the detector needs the machine to itself.
+race-apis:
+	$(GO_TEST) -p=1 -race -short ./test/api ./test/s3
 
 # It takes longest, but has no real timeouts, so CI runs it on the cores that others leave.
 race-simulated:
