@@ -54,3 +54,5 @@ So all compiling now ends first, and the stages with real clusters take five tur
 
 With four turns, `test/api` and `test/s3` still failed under the race detector, beside the floods and six other packages. They had passed there before the commit path was rebuilt, so **a starved cluster probably fares worse than it did.**
 Its one leader is the suspect. They now have a turn of their own, which hides that and does not mend it.
+
+That run of four turns took 26 minutes with a warm build cache. The fifth turn adds three and a half.
