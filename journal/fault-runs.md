@@ -1788,7 +1788,7 @@ On 32 cores that other work kept at a load of 100 to 600. Once each. The main jo
 |---|---|---|
 | bf7b21f4 | the main job, seed 402917, all eleven parts | Held. With three replicas: 92 faults, 2,258,340 appends saved and none lost |
 | 093f2159 | the strict history check, seed 771203, all five parts | Held: 215 faults, 3,797,320 cases |
-| a4b2d8cc | the main job, seed 615482 | Nine parts held, among them those with three and five replicas. Two **did not run,** as the checker's build cache had been emptied |
+| a4b2d8cc | the main job, seed 615482 | Nine parts held, among them those with three and five replicas. Two **did not run,** as the checker's build cache had been emptied. Both held on c97e989b |
 | 7f18ffca | `.ci/run`, beside the end of that check | **Failed** in 29 short tests and in the copy of a cluster of eca90d5, and was stopped. [The disk was overloaded](ci-time.md#back-to-taking-turns) |
 | 2a995430 | `.ci/run`, alone | **Failed** under the race detector: [overloads in `test/api` and `test/s3`](ci-time.md#back-to-taking-turns), and a meta node whose folder was gone ended without naming that cause, as a side file missed it first. Six of eight pairs of runs showed that, and none of eight with the fix |
 | e3c351df | `test/faults`, `test/lifecycle` and `test/upgrade` | Passed |
