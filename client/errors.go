@@ -39,6 +39,8 @@ const (
 	ErrNoSpace             Code = "no_space"
 	// ErrQuotaExceeded means that the write would add to a bucket that has reached its [BucketSettings.QuotaBytes].
 	ErrQuotaExceeded Code = "quota_exceeded"
+	// ErrRetained means that a file under a retention can only grow. No key can change that.
+	ErrRetained Code = "retained"
 	// ErrDataLost means that some of the bytes asked for are on no store. The file's other ranges can still be read.
 	ErrDataLost Code = "data_lost"
 	// ErrSearchIncomplete ends a search that may have missed a file which was renamed meanwhile. The lines before it are right.
@@ -84,7 +86,7 @@ func (e *Error) Is(target error) bool {
 		return target == e.Code || target == fs.ErrNotExist
 	case ErrExists:
 		return target == e.Code || target == fs.ErrExist
-	case ErrUnauthorized, ErrForbidden:
+	case ErrUnauthorized, ErrForbidden, ErrRetained:
 		return target == e.Code || target == fs.ErrPermission
 	default:
 		return target == e.Code

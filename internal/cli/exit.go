@@ -68,6 +68,8 @@ func classify(err error, cmd *cobra.Command) (code int, advice string) {
 		return exitDenied, "Check $" + tokenVariable + ", or name the running cluster's own cluster.json with --cluster. Its keys may have been rotated."
 	case is(client.ErrForbidden):
 		return exitDenied, `"quarry key list", with the admin token, says what each key may do.`
+	case is(client.ErrRetained):
+		return exitDenied, `No key can lift a retention. "quarry stat" shows when it ends.`
 	case is(client.ErrNoSpace):
 		return exitUnavailable, "Delete files or add stores."
 	case is(client.ErrQuotaExceeded):

@@ -61,6 +61,9 @@ const (
 	// Zones lets racks stand in zones.
 	Zones = LiveArchive
 
+	// Retention lets rules make files append-only for a time.
+	Retention = LiveArchive
+
 	// PrefixFeeds has shards note the names that files lose, and tell what has changed under a prefix.
 	PrefixFeeds = LiveArchive
 

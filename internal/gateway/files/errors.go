@@ -28,6 +28,7 @@ var (
 	ErrEncodedFile         = errors.New("the file is stored with a Content-Encoding, so decoded bytes cannot be appended; to append encoded ones, leave the header out")
 	ErrQuotaExceeded       = errors.New("the bucket has reached its quota: delete files, purge its trash, or have the quota raised")
 	ErrUnread              = errors.New("the object grew while this key was reading it, so deleting it could lose lines: read all of it again in one request, name its ETag in If-Match, or use quarry rm")
+	ErrRetained            = errors.New("the file is retained, and can only grow")
 	ErrOverloaded          = flow.ErrOverloaded
 )
 
@@ -68,6 +69,8 @@ func refusal(result *catalog.Result) error {
 		return ErrQuotaExceeded
 	case catalog.Outcome_OUTCOME_UNREAD:
 		return ErrUnread
+	case catalog.Outcome_OUTCOME_RETAINED:
+		return ErrRetained
 	case catalog.Outcome_OUTCOME_STALE_SETTINGS:
 		return ErrStaleSettings
 	case catalog.Outcome_OUTCOME_EXISTS:

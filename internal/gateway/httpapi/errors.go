@@ -27,6 +27,7 @@ var knownErrors = []problem.Known{
 	problem.Is(keyring.ErrInvalid, http.StatusBadRequest, "bad_request"),
 	problem.Is(keyring.ErrUnknown, http.StatusUnauthorized, "unauthorized"),
 	problem.Is(keyring.ErrForbidden, http.StatusForbidden, "forbidden"),
+	problem.Is(files.ErrRetained, http.StatusForbidden, "retained"),
 	problem.Is(keyring.ErrNoSuchKey, http.StatusNotFound, "not_found"),
 	problem.Is(files.ErrNotFound, http.StatusNotFound, "not_found"),
 	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "no_such_bucket"),

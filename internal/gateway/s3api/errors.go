@@ -47,6 +47,7 @@ var knownErrors = []problem.Known{
 	problem.Is(files.ErrKeyReused, http.StatusBadRequest, "IdempotencyParameterMismatch"),
 	problem.Is(keyring.ErrUnknown, http.StatusForbidden, "InvalidAccessKeyId"),
 	problem.Is(keyring.ErrForbidden, http.StatusForbidden, "AccessDenied"),
+	problem.Is(files.ErrRetained, http.StatusForbidden, "retained"),
 	problem.Is(files.ErrNotFound, http.StatusNotFound, "NoSuchKey"),
 	problem.Is(files.ErrNoSuchBucket, http.StatusNotFound, "NoSuchBucket"),
 	problem.Is(files.ErrNoSuchUpload, http.StatusNotFound, "NoSuchUpload"),

@@ -124,6 +124,8 @@ const (
 	Outcome_OUTCOME_QUOTA_EXCEEDED Outcome = 940
 	// The deletion's sender was served an earlier version of the file, and has not read the present one.
 	Outcome_OUTCOME_UNREAD Outcome = 1111
+	// The file is retained, and the change would do more than let it grow. The result may have its Info. It needs protocol.Retention.
+	Outcome_OUTCOME_RETAINED Outcome = 1540
 	// The file lives in another shard: ask there, with the pointer.
 	Outcome_OUTCOME_ELSEWHERE Outcome = 10
 	// The pointer leads nowhere any more: tell the name's shard.
@@ -190,6 +192,7 @@ var (
 		40:   "OUTCOME_ENCODED_FILE",
 		940:  "OUTCOME_QUOTA_EXCEEDED",
 		1111: "OUTCOME_UNREAD",
+		1540: "OUTCOME_RETAINED",
 		10:   "OUTCOME_ELSEWHERE",
 		11:   "OUTCOME_RETIRED",
 		12:   "OUTCOME_CHECK_PREVIOUS_SHARDS",
@@ -232,6 +235,7 @@ var (
 		"OUTCOME_ENCODED_FILE":          40,
 		"OUTCOME_QUOTA_EXCEEDED":        940,
 		"OUTCOME_UNREAD":                1111,
+		"OUTCOME_RETAINED":              1540,
 		"OUTCOME_ELSEWHERE":             10,
 		"OUTCOME_RETIRED":               11,
 		"OUTCOME_CHECK_PREVIOUS_SHARDS": 12,
@@ -5843,7 +5847,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
 	"\x12\x11\n" +
-	"\rVERB_SET_TAGS\x10\v*\xe9\a\n" +
+	"\rVERB_SET_TAGS\x10\v*\x80\b\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -5858,6 +5862,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x14OUTCOME_ENCODED_FILE\x10(\x12\x1b\n" +
 	"\x16OUTCOME_QUOTA_EXCEEDED\x10\xac\a\x12\x13\n" +
 	"\x0eOUTCOME_UNREAD\x10\xd7\b\x12\x15\n" +
+	"\x10OUTCOME_RETAINED\x10\x84\f\x12\x15\n" +
 	"\x11OUTCOME_ELSEWHERE\x10\n" +
 	"\x12\x13\n" +
 	"\x0fOUTCOME_RETIRED\x10\v\x12!\n" +

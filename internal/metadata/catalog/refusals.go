@@ -67,7 +67,7 @@ func (s *Shard) change(c *Change) *Result {
 func (o Outcome) isVerdict() bool {
 	switch o {
 	case Outcome_OUTCOME_CONDITION_FAILED, Outcome_OUTCOME_NOT_FOUND, Outcome_OUTCOME_KEY_REUSED, Outcome_OUTCOME_EXPIRY_IN_PAST,
-		Outcome_OUTCOME_TOO_LARGE, Outcome_OUTCOME_ENCODED_FILE, Outcome_OUTCOME_OTHER_BUCKET, Outcome_OUTCOME_MALFORMED:
+		Outcome_OUTCOME_TOO_LARGE, Outcome_OUTCOME_ENCODED_FILE, Outcome_OUTCOME_OTHER_BUCKET, Outcome_OUTCOME_MALFORMED, Outcome_OUTCOME_RETAINED:
 		return true
 	default:
 		return false
