@@ -17,7 +17,8 @@ A read counts only if the node still leads its term when the panel has agreed.
 
 **Cost.** One look at the group for each confirmed read. A read that is under way at a handover goes to the next leader.
 
-**Left open.**
+**The root group had a relative.** `tellBeforeLoan` also took a later point of the same timeline for agreement. So a deposed leader lent a gateway a roster with a bucket that the group had dropped,
+and kept it for its next start. `TestAnEditThatTheRootGroupHasDroppedIsNotLent` shows that in simulated time. A replica now lends its roster only if it has both the store's point and the edit.
+One that lags behind the stores lends the roster that it has kept, and a replica that is further on lends the newer one.
 
-- `tellBeforeLoan` also takes a later point of the same timeline for agreement. So a forked replica of the root group might lend a roster with an edit that nobody was told of. This was not tried.
-- If nobody restarts after the first story, the shard elects no leader once the old one is back, for 150 s at least. The fault model allows that stop, but the status only says to wait.
+**Left open.** If nobody restarts after the first story, the shard elects no leader once the old one is back, for 150 s at least. The fault model allows that stop, but the status only says to wait.

@@ -3,6 +3,7 @@ package meta_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -158,4 +160,60 @@ func sendTo(c *rig.Cluster, node, route string, request rpc.Message) *meta.Respo
 		c.Must(c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: route}, request, answer))
 	})
 	return answer
+}
+
+// The root group's leader commits an edit that no store hears of, and the group goes on without it in the same timeline.
+// A gateway that then finds no leader asks the old one for its roster, and the stores have come further than that edit's index.
+func TestAnEditThatTheRootGroupHasDroppedIsNotLent(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
+		creates := func(bucket string) func() bool {
+			return func() bool {
+				_, err := c.Meta.ChangeRoster(context.Background(), putRules(bucket))
+				return err == nil
+			}
+		}
+		c.Check(creates("old")(), "no edit")
+		c.Sleep(3 * time.Second)
+		leader := c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[roster.RootGroup].Replicas[0]).Name
+		others := slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == leader })
+		ignorant, forgetful := others[0], others[1]
+		c.Cut(ignorant, forgetful)
+		c.Cut(forgetful, ignorant)
+		revert := c.SnapshotMachine(forgetful)
+		c.Sleep(3 * time.Second)
+		c.Check(creates("witnessed")(), "no edit") // Or the next edit would first tell the stores of the restart.
+		c.Carry = func(_ context.Context, _ string, message rpc.Message) error { // An edit is made only if the stores can be asked.
+			if _, tells := message.(*timeline.Updates); tells {
+				return rpc.ErrNotSent
+			}
+			return nil
+		}
+		c.Isolate(ignorant)
+		sendTo(c, leader, "meta.propose", &meta.ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(putRules("dropped"))})
+		c.Until("the edit", 3*time.Second, func() bool { return c.Assembled(leader).Meta.Roster().HasBucket("dropped") })
+
+		c.Processes[leader].Pause()
+		revert()
+		c.Carry = nil
+		c.Heal()
+		c.Isolate(leader)
+		for i := range 3 {
+			c.Until("a new leader", time.Minute, creates(fmt.Sprint("new-", i)))
+		}
+		c.Heal()
+		for _, name := range others {
+			c.Cut(leader, name)
+			c.Cut(name, leader)
+		}
+		c.Processes[leader].Resume()
+		for range 10 {
+			lent, target := &meta.Response{}, c.Meta.Roster().Node(leader).Target()
+			err := c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: "meta.known_roster"}, &meta.RosterRequest{}, lent)
+			c.Check(err != nil || !lent.Roster.HasBucket("dropped"), "a gateway was lent a bucket that the root group has dropped")
+			c.Sleep(time.Second)
+		}
+		c.Check(!c.Meta.Roster().HasBucket("dropped"), "the edit was not dropped")
+		c.Check(!c.Assembled(leader).Meta.CachedRoster().HasBucket("dropped"), "the old leader keeps the dropped edit for its next start")
+	})
 }

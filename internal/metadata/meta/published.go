@@ -172,8 +172,15 @@ func (s *Server) tellBeforeLoan(ctx context.Context, w *commit.Contact, points [
 		// A store that is ahead is told too, since only this answer waits for its fsync.
 		seen, err = s.panels.Tell(ctx, w, []*timeline.Update{update})
 	}
-	if own := seen.Of(roster.RootGroup); err == nil && own != nil && commit.Precedes(update.Latest, own) && !seen.Unsaved {
-		return slices.Repeat([]witness.Verdict{witness.Agrees}, len(points))
+	verdicts, own := make([]witness.Verdict, len(points)), seen.Of(roster.RootGroup)
+	// The group may have gone on without an entry, within its timeline. So a later point speaks for one only if this replica has both.
+	if err != nil || own == nil || seen.Unsaved || !s.host.Holds(own) {
+		return verdicts
 	}
-	return make([]witness.Verdict, len(points))
+	for i, p := range points {
+		if commit.Precedes(p, own) && (s.host.StillHas(p) || p.EqualVT(s.host.AppliedPoint(roster.RootGroup))) {
+			verdicts[i] = witness.Agrees
+		}
+	}
+	return verdicts
 }
