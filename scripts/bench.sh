@@ -5,7 +5,7 @@
 #
 # The data lies under TMPDIR, which must be a real disk. These variables change the run:
 #
-#   UP_FLAGS      go to "quarry up"
+#   UP_FLAGS      go to "quarry up", such as --https
 #   LISTEN        the first gateway's address
 #   QUARRY        the program, by default bin/quarry
 #   SERVERS       another program for the cluster, and

@@ -4,14 +4,13 @@
 #
 #   QUARRY=bin/quarry scripts/ways-in.sh
 #
-# Only a gateway that listens on all addresses has TLS, so this runs in a network namespace of its own.
+# PORT is the gateway's, and the cluster's other ports lie just above it.
 set -euo pipefail
-[ "${1:-}" = inside ] || exec unshare --map-root-user --net "$0" inside
-ip link set lo up
+port=${PORT:-7400}
 quarry=$(realpath "${QUARRY:-$(dirname "$0")/../bin/quarry}")
 dir=$(mktemp -d)
 cd "$dir"
-XDG_CONFIG_HOME=$dir "$quarry" up --dir cluster --listen 0.0.0.0:7400 >up.log 2>&1 &
+XDG_CONFIG_HOME=$dir "$quarry" up --dir cluster --listen "127.0.0.1:$port" --https >up.log 2>&1 &
 up=$!
 trap 'set +e; kill $up; wait $up; rm -rf "$dir"' EXIT
 until grep -qs '^ready' up.log; do
@@ -23,10 +22,10 @@ field() { jq -r "$1" $QUARRY_CLUSTER; }
 gateway=$(field '.nodes[] | select(.name == "gateway-1").pid')
 
 send() { curl --insecure --no-progress-meter --fail --fail-early --parallel --parallel-immediate --parallel-max 32 "$@" >/dev/null; }
-https() { send -H "Authorization: Bearer $(field .token)" "${@:2}" "https://127.0.0.1:7400/v1/files/default/$1"; }
+https() { send -H "Authorization: Bearer $(field .token)" "${@:2}" "https://127.0.0.1:$port/v1/files/default/$1"; }
 s3() {
 	send --aws-sigv4 aws:amz:us-east-1:s3 --user "$(field '.s3.access_key + ":" + .s3.secret_key')" \
-		-H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "${@:2}" "https://127.0.0.1:7401/default/$1"
+		-H 'x-amz-content-sha256: UNSIGNED-PAYLOAD' "${@:2}" "https://127.0.0.1:$((port + 1))/default/$1"
 }
 clocks() { echo "$(date +%s.%N) $(awk '{ print ($14 + $15) / 100 }' "/proc/$gateway/stat")"; }
 timed() {

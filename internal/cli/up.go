@@ -31,6 +31,9 @@ not fit that cluster is refused.`,
 			if options.Shards == 0 || options.ExpiryGranularity == 0 {
 				return usagef("--shards and --expiry-granularity must be above zero")
 			}
+			if options.HTTPS && options.InsecureHTTP {
+				return usagef("give --https or --insecure-http, not both")
+			}
 			if err := refuseOtherShape(shape, options); err != nil {
 				return err
 			}
@@ -80,6 +83,8 @@ not fit that cluster is refused.`,
 	// trust. No gain was measured, and no journal entry weighs it: see docs/deploy.md and
 	// config.Plan.InsecureHTTP.
 	shape.BoolVar(&options.InsecureHTTP, "insecure-http", false, insecureHTTPHelp)
+	// Off by default: config.Plan.HTTPS says why, and when to turn it on.
+	shape.BoolVar(&options.HTTPS, "https", false, "serve HTTPS even on loopback")
 	cmd.Flags().StringVar(&options.Dir, "dir", defaultDir, "`folder` for data, identities, logs and cluster.json")
 	cmd.Flags().AddFlagSet(shape)
 	return cmd

@@ -18,7 +18,7 @@ func TestUpRefusesFlagsThatDoNotFitAUsedFolder(t *testing.T) {
 	port := cluster.Gateways[0][strings.LastIndex(cluster.Gateways[0], ":"):]
 	for _, flag := range []string{
 		"--listen=127.0.0.2" + port, "--listen=127.0.0.1:9", "--meta=3", "--store=5", "--hard-disks=1", "--gateways=2", "--repackers=0",
-		"--shards=3", "--replicas=3", "--racks=2", "--expiry-granularity=7s", "--s3-domain=other.test", "--alias=b.test",
+		"--shards=3", "--replicas=3", "--racks=2", "--expiry-granularity=7s", "--s3-domain=other.test", "--alias=b.test", "--https",
 	} {
 		name, _, _ := strings.Cut(flag, "=")
 		up := testcluster.Invoke(t, "up", "--dir", cluster.Dir, flag)

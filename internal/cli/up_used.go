@@ -80,5 +80,6 @@ func shapeOf(authority *config.Authority, members []config.Member, asked launch.
 		"s3-domain":          {strconv.Quote(authority.S3Domain), strings.EqualFold(authority.S3Domain, asked.S3Domain)},
 		"alias":              {authority.Aliases, authority.SameNames(config.PublicNames{S3Domain: authority.S3Domain, Aliases: asked.Aliases})},
 		"insecure-http":      {!encrypted, !exposed || encrypted != asked.InsecureHTTP},
+		"https":              {encrypted, encrypted == asked.HTTPS || exposed && encrypted},
 	}
 }

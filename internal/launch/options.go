@@ -31,6 +31,7 @@ type Options struct {
 	Zones             int
 	ExpiryGranularity time.Duration
 	InsecureHTTP      bool // Off by default: config.Plan.InsecureHTTP says why, and when to turn it on.
+	HTTPS             bool // So does config.Plan.HTTPS.
 	config.PublicNames
 }
 
@@ -78,7 +79,7 @@ func (o Options) plan() (config.Plan, error) {
 	public, private := hostsFor(host)
 	plan := config.Plan{
 		Shards: o.Shards, Replicas: o.Replicas, ExpiryGranularity: o.ExpiryGranularity,
-		Port: port, InsecureHTTP: o.InsecureHTTP, PublicNames: o.PublicNames,
+		Port: port, InsecureHTTP: o.InsecureHTTP, HTTPS: o.HTTPS, PublicNames: o.PublicNames,
 	}
 	add := func(host config.Host, role config.Role, count int) {
 		for index := range count {

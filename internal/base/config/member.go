@@ -134,7 +134,7 @@ func (p Plan) place(members []Member) ([]Member, error) {
 				Class:     host.Class.recorded(role),
 				Host:      host.Host,
 				Bind:      host.bind(),
-				PublicTLS: role == Gateway && !p.InsecureHTTP && !IsLoopback(host.bind()),
+				PublicTLS: role == Gateway && !p.InsecureHTTP && (p.HTTPS || !IsLoopback(host.bind())),
 			}
 			member.HTTPSCertificate = role == Gateway && (known == 0 || slices.ContainsFunc(members, func(m Member) bool { return m.HTTPSCertificate }))
 			if known > 0 {

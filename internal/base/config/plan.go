@@ -43,6 +43,9 @@ type Plan struct {
 	// No journal entry weighs it: see docs/deploy.md, and journal/bugs/plain-http-comes-back.md for gateways that
 	// are added later.
 	InsecureHTTP bool
+	// HTTPS encrypts the public port even on loopback. That gains no safety and costs clients the CA, so it is off.
+	// Turn it on to try a client, or to time the gateway, as they will run across a network (journal/the-gateway-per-append.md).
+	HTTPS bool
 }
 
 // Host is one machine of a plan.
