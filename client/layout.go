@@ -37,6 +37,7 @@ type Extent struct {
 	// Expires is the end of the chunk's lifetime, or nil if it has none.
 	Expires *time.Time `json:"expires"`
 	// Encoding is "zstd" or "plain". StoredLength is the extent's share of its chunk, in one copy.
+	// A Staged write of up to 64 KiB has "staged". A key that is limited to some buckets or a prefix is told only a Staged extent's Length.
 	Encoding     string `json:"encoding"`
 	StoredLength int64  `json:"stored_length"`
 }

@@ -24,7 +24,7 @@ func (a *archive) appendBusily() bool {
 	}
 	var layout testcluster.Layout
 	a.administer("GET", log+"?layout", "").Decode(a.t, &layout)
-	return slices.ContainsFunc(layout.Extents, func(e testcluster.Extent) bool { return staged(e) && compressed(e) })
+	return slices.ContainsFunc(layout.Extents, func(e testcluster.Extent) bool { return staged(e) && e.StoredLength < e.Length })
 }
 
 func (a *archive) awaitPrimedRecords() {

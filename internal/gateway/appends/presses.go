@@ -30,8 +30,7 @@ const (
 	mostOwners = 256
 )
 
-// owner has a primer to itself. How well a record is compressed shows in its file's layout, so
-// with a shared primer one key could test guesses of another's text, or of that in another bucket.
+// owner has a primer to itself. So no key's text is stored with another's records, or with those of another bucket.
 type owner struct {
 	key    flow.Key
 	bucket string
