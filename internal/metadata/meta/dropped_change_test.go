@@ -182,7 +182,7 @@ func TestAnEditThatTheRootGroupHasDroppedIsNotLent(t *testing.T) {
 		c.Cut(forgetful, ignorant)
 		revert := c.SnapshotMachine(forgetful)
 		c.Sleep(3 * time.Second)
-		c.Check(creates("witnessed")(), "no edit") // Or the next edit would first tell the stores of the restart.
+		c.Check(creates("witnessed")(), "no edit")                               // Or the next edit would first tell the stores of the restart.
 		c.Carry = func(_ context.Context, _ string, message rpc.Message) error { // An edit is made only if the stores can be asked.
 			if _, tells := message.(*timeline.Updates); tells {
 				return rpc.ErrNotSent
