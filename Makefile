@@ -139,7 +139,7 @@ compile-race:
 lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)
 	$(TOOLS)/golangci-lint run
-	go vet -C compare ./load ./servers ./quarry ./jetstream
+	go vet -C compare ./floor ./load ./servers ./quarry ./jetstream
 
 models:
 	model/check.sh

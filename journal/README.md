@@ -131,6 +131,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [scaling, before and after](scaling-history.md)
 - [scaling before cells](scaling-before-cells.md)
 - [rehearsing the run on 400 stores](large-run.md), and [the run itself](four-hundred-stores.md)
+- [one cell on separate machines](one-cell.md)
 - [what a hedged write costs](detours.md)
 - [one ordered writer](one-ordered-writer.md)
 - [what an idle cluster costs](idle-cost.md)

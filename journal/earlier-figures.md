@@ -347,7 +347,7 @@ eca90d5 had 16.4, 16.1 and 16.4 against 11.8. So the two are equally quick, and 
 the slowest appends around the three cuts took 88, 145 and 116 ms. Three seconds after the third store came back one took **225 ms**, for a reason not known. No append failed,
 all 168,275 were read back and verified, and `fsck` found no chunk missing. The runs with 64 shards had 1,500 (eca90d5) and 5,000 appends a second.
 
-`scripts/machines.sh` lays such a cluster out and runs it, and `scripts/floor.py` times the round trips and fsyncs. [The journal](small-machines.md) has the other runs.
+`scripts/machines.sh` lays such a cluster out and runs it, and a script timed the round trips and fsyncs. [The journal](small-machines.md) has the other runs.
 
     scripts/machines.sh layout trial "$metas" "$stores" "$gateways"
     scripts/machines.sh start trial HOST /data/trial                                   # on each host
