@@ -11,6 +11,7 @@ func (e *Entry) Restore(past *Past, name string, rules *RuleSet, now int64, vers
 	e.CreatedAt, e.CreatedDoubt, e.ModifiedAt, e.ModifiedDoubt = min(past.CreatedAt, now), past.CreatedDoubt, min(past.ModifiedAt, now), past.ModifiedDoubt
 	e.LastNamedAt, e.TierSetAt, e.Ingested = min(past.LastNamedAt, now), min(past.TierSetAt, now), past.Ingested
 	e.CopyOf, e.TrashAs, e.RulingPresumed = past.CopyOf, past.TrashAs, past.RulingPresumed
+	e.Retention = max(past.Retention, rules.RetentionOf(name))
 	if e.TrashAs != "" {
 		e.TrashAsOf = rules.GetRevision()
 	}
@@ -35,7 +36,7 @@ func (e *Entry) Past(rules *RuleSet) *Past {
 	past := &Past{
 		CreatedAt: e.CreatedAt, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, TierSetAt: e.TierSetAt, Ingested: e.Ingested,
 		Ruled: settled.ExpirySource == ExpirySource_EXPIRY_SOURCE_RULES, RuledAs: settled.RuledAs, SlidesAs: e.SlidesAs, Guest: e.Bucket() == "",
-		CreatedDoubt: e.CreatedDoubt, ModifiedDoubt: e.ModifiedDoubt,
+		CreatedDoubt: e.CreatedDoubt, ModifiedDoubt: e.ModifiedDoubt, Retention: e.Retention,
 	}
 	if rules.FormerTrashFor(e) > 0 {
 		past.TrashAs = e.TrashAs

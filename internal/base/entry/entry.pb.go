@@ -1519,8 +1519,10 @@ type Entry struct {
 	FormerNames *FormerNames `protobuf:"bytes,1002,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
 	// The mending has made a link ruling, which may be a mere guest (mend.go). It needs protocol.Safeguards.
 	RulingPresumed bool `protobuf:"varint,1004,opt,name=ruling_presumed,json=rulingPresumed,proto3" json:"ruling_presumed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For so long after its last write the file can only grow, and does not expire (retention.go). It needs protocol.Retention.
+	Retention     int64 `protobuf:"varint,1540,opt,name=retention,proto3" json:"retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Entry) Reset() {
@@ -1889,6 +1891,13 @@ func (x *Entry) GetRulingPresumed() bool {
 	return false
 }
 
+func (x *Entry) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
 // FormerNames are those that a file had when it lost one while the root group was out of reach. The root group
 // may have stored a change of rules by then that the file's shard lacked.
 type FormerNames struct {
@@ -2032,7 +2041,9 @@ type Rule struct {
 	// The rule is kept, and decides nothing.
 	Disabled bool `protobuf:"varint,7,opt,name=disabled,proto3" json:"disabled,omitempty"`
 	// Whether repacks index the files' lines. Without it, that is left to other rules, and then true of ingested files. It needs protocol.LineIndexes.
-	Index         *bool `protobuf:"varint,1340,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	Index *bool `protobuf:"varint,1340,opt,name=index,proto3,oneof" json:"index,omitempty"`
+	// The retention of the files, those that exist too. The longest of all rules counts. It needs protocol.Retention.
+	Retention     int64 `protobuf:"varint,1540,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2121,6 +2132,13 @@ func (x *Rule) GetIndex() bool {
 		return *x.Index
 	}
 	return false
+}
+
+func (x *Rule) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
 }
 
 // BucketSettings is what a bucket has beside its rules. Every setting can be absent, and a change leaves
@@ -2569,7 +2587,7 @@ type RuleChange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Revision uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Bucket   string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	// The bucket's rules from then on, with only what decides a lifetime.
+	// The bucket's rules from then on, with only what decides a lifetime or a retention.
 	Rules []*Rule `protobuf:"bytes,3,rep,name=rules,proto3" json:"rules,omitempty"`
 	// The prefixes whose rules were also to shorten the lives of files that existed.
 	Existing []string `protobuf:"bytes,4,rep,name=existing,proto3" json:"existing,omitempty"`
@@ -2669,7 +2687,10 @@ type LifetimeChange struct {
 	// The version that the shard had adopted by then, from protocol.Safeguards on. A file follows the change as that version did.
 	Version uint32 `protobuf:"varint,1000,opt,name=version,proto3" json:"version,omitempty"`
 	// That of the RuleChange.
-	DueAt         int64 `protobuf:"varint,1001,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	DueAt int64 `protobuf:"varint,1001,opt,name=due_at,json=dueAt,proto3" json:"due_at,omitempty"`
+	// Only a change whose prefix begins with RetentionMark has these: the new retention, and the log's time when its shard took it.
+	Retention     int64 `protobuf:"varint,1540,opt,name=retention,proto3" json:"retention,omitempty"`
+	TakenAt       int64 `protobuf:"varint,1541,opt,name=taken_at,json=takenAt,proto3" json:"taken_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2760,6 +2781,20 @@ func (x *LifetimeChange) GetDueAt() int64 {
 	return 0
 }
 
+func (x *LifetimeChange) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
+}
+
+func (x *LifetimeChange) GetTakenAt() int64 {
+	if x != nil {
+		return x.TakenAt
+	}
+	return 0
+}
+
 // Past is what a file takes along into another cluster, beside what any put can set.
 type Past struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
@@ -2784,8 +2819,10 @@ type Past struct {
 	RulingNames []string `protobuf:"bytes,1024,rep,name=ruling_names,json=rulingNames,proto3" json:"ruling_names,omitempty"`
 	// As in an Entry.
 	RulingPresumed bool `protobuf:"varint,1001,opt,name=ruling_presumed,json=rulingPresumed,proto3" json:"ruling_presumed,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in an Entry. It needs protocol.Retention.
+	Retention     int64 `protobuf:"varint,1540,opt,name=retention,proto3" json:"retention,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Past) Reset() {
@@ -2921,6 +2958,13 @@ func (x *Past) GetRulingPresumed() bool {
 		return x.RulingPresumed
 	}
 	return false
+}
+
+func (x *Past) GetRetention() int64 {
+	if x != nil {
+		return x.Retention
+	}
+	return 0
 }
 
 // Description is all that a backup keeps of a version, but for its bytes. It holds nothing that a repack changes.
@@ -3119,7 +3163,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12 \n" +
 	"\vother_names\x18\xe8\a \x03(\tR\n" +
-	"otherNames\"\xb2\x0f\n" +
+	"otherNames\"\xd1\x0f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -3177,7 +3221,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\btrash_as\x18\xe9\a \x01(\tR\atrashAs\x12\x1f\n" +
 	"\vtrash_as_of\x18\xeb\a \x01(\x04R\ttrashAsOf\x12=\n" +
 	"\fformer_names\x18\xea\a \x01(\v2\x19.quarry.entry.FormerNamesR\vformerNames\x12(\n" +
-	"\x0fruling_presumed\x18\xec\a \x01(\bR\x0erulingPresumedB\x0e\n" +
+	"\x0fruling_presumed\x18\xec\a \x01(\bR\x0erulingPresumed\x12\x1d\n" +
+	"\tretention\x18\x84\f \x01(\x03R\tretentionB\x0e\n" +
 	"\f_edit_source\";\n" +
 	"\vFormerNames\x12\x15\n" +
 	"\x05names\x18\xe8\a \x03(\tR\x05names\x12\x15\n" +
@@ -3186,7 +3231,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06latest\x18\x01 \x01(\x10R\x06latest\x12\x18\n" +
 	"\aprocess\x18\x02 \x01(\x06R\aprocess\x12\x16\n" +
 	"\x06moment\x18\x03 \x01(\x03R\x06moment\x12\x16\n" +
-	"\x06others\x18\x04 \x01(\x10R\x06others\"\xfa\x01\n" +
+	"\x06others\x18\x04 \x01(\x10R\x06others\"\x99\x02\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12\x12\n" +
@@ -3198,7 +3243,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"abortAfter\x12\x1a\n" +
 	"\bdisabled\x18\a \x01(\bR\bdisabled\x12\x1a\n" +
 	"\x05index\x18\xbc\n" +
-	" \x01(\bH\x00R\x05index\x88\x01\x01B\b\n" +
+	" \x01(\bH\x00R\x05index\x88\x01\x01\x12\x1d\n" +
+	"\tretention\x18\x84\f \x01(\x03R\tretentionB\b\n" +
 	"\x06_index\"\xbf\x05\n" +
 	"\x0eBucketSettings\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\"\n" +
@@ -3255,7 +3301,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05rules\x18\x03 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
 	"\bexisting\x18\x04 \x03(\tR\bexisting\x12\x1c\n" +
 	"\tstored_at\x18\xe8\a \x01(\x03R\bstoredAt\x12\x16\n" +
-	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xf9\x01\n" +
+	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xb4\x02\n" +
 	"\x0eLifetimeChange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12,\n" +
 	"\x06before\x18\x02 \x01(\v2\x14.quarry.entry.ExpiryR\x06before\x12*\n" +
@@ -3264,7 +3310,9 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x06number\x18\x05 \x01(\x04R\x06number\x12\x0e\n" +
 	"\x02at\x18\x06 \x01(\x03R\x02at\x12\x19\n" +
 	"\aversion\x18\xe8\a \x01(\rR\aversion\x12\x16\n" +
-	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\"\xdd\x03\n" +
+	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\x12\x1d\n" +
+	"\tretention\x18\x84\f \x01(\x03R\tretention\x12\x1a\n" +
+	"\btaken_at\x18\x85\f \x01(\x03R\atakenAt\"\xfc\x03\n" +
 	"\x04Past\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1f\n" +
@@ -3282,7 +3330,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\rcreated_doubt\x18\xfe\a \x01(\x03R\fcreatedDoubt\x12&\n" +
 	"\x0emodified_doubt\x18\xff\a \x01(\x03R\rmodifiedDoubt\x12\"\n" +
 	"\fruling_names\x18\x80\b \x03(\tR\vrulingNames\x12(\n" +
-	"\x0fruling_presumed\x18\xe9\a \x01(\bR\x0erulingPresumed\"\xfc\x01\n" +
+	"\x0fruling_presumed\x18\xe9\a \x01(\bR\x0erulingPresumed\x12\x1d\n" +
+	"\tretention\x18\x84\f \x01(\x03R\tretention\"\xfc\x01\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +
 	"\vguest_names\x18\x02 \x03(\tR\n" +

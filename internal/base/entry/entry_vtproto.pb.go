@@ -421,6 +421,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.TrashAsOf = m.TrashAsOf
 	r.FormerNames = m.FormerNames.CloneVT()
 	r.RulingPresumed = m.RulingPresumed
+	r.Retention = m.Retention
 	if rhs := m.Links; rhs != nil {
 		tmpContainer := make([]*Link, len(rhs))
 		for k, v := range rhs {
@@ -502,6 +503,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.ColdAfter = m.ColdAfter
 	r.AbortAfter = m.AbortAfter
 	r.Disabled = m.Disabled
+	r.Retention = m.Retention
 	if rhs := m.Index; rhs != nil {
 		tmpVal := *rhs
 		r.Index = &tmpVal
@@ -752,6 +754,8 @@ func (m *LifetimeChange) CloneVT() *LifetimeChange {
 	r.At = m.At
 	r.Version = m.Version
 	r.DueAt = m.DueAt
+	r.Retention = m.Retention
+	r.TakenAt = m.TakenAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -782,6 +786,7 @@ func (m *Past) CloneVT() *Past {
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
 	r.RulingPresumed = m.RulingPresumed
+	r.Retention = m.Retention
 	if rhs := m.RulingNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1512,6 +1517,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.CopyOf != that.CopyOf {
 		return false
 	}
+	if this.Retention != that.Retention {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1606,6 +1614,9 @@ func (this *Rule) EqualVT(that *Rule) bool {
 		return false
 	}
 	if p, q := this.Index, that.Index; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.Retention != that.Retention {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1975,6 +1986,12 @@ func (this *LifetimeChange) EqualVT(that *LifetimeChange) bool {
 	if this.DueAt != that.DueAt {
 		return false
 	}
+	if this.Retention != that.Retention {
+		return false
+	}
+	if this.TakenAt != that.TakenAt {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2041,6 +2058,9 @@ func (this *Past) EqualVT(that *Past) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.Retention != that.Retention {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3122,6 +3142,13 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Retention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retention))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xa0
+	}
 	if len(m.CopyOf) > 0 {
 		i -= len(m.CopyOf)
 		copy(dAtA[i:], m.CopyOf)
@@ -3669,6 +3696,13 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Retention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retention))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Index != nil {
 		i--
@@ -4300,6 +4334,20 @@ func (m *LifetimeChange) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.TakenAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TakenAt))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.Retention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retention))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.DueAt != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DueAt))
 		i--
@@ -4393,6 +4441,13 @@ func (m *Past) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Retention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Retention))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.RulingNames) > 0 {
 		for iNdEx := len(m.RulingNames) - 1; iNdEx >= 0; iNdEx-- {
@@ -5173,6 +5228,9 @@ func (m *Entry) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Retention != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Retention))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5251,6 +5309,9 @@ func (m *Rule) SizeVT() (n int) {
 	}
 	if m.Index != nil {
 		n += 3
+	}
+	if m.Retention != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Retention))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5501,6 +5562,12 @@ func (m *LifetimeChange) SizeVT() (n int) {
 	if m.DueAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DueAt))
 	}
+	if m.Retention != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Retention))
+	}
+	if m.TakenAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TakenAt))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5562,6 +5629,9 @@ func (m *Past) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Retention != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Retention))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -9353,6 +9423,25 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CopyOf = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9817,6 +9906,25 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Index = &b
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11383,6 +11491,44 @@ func (m *LifetimeChange) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenAt", wireType)
+			}
+			m.TakenAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11788,6 +11934,25 @@ func (m *Past) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RulingNames = append(m.RulingNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15826,6 +15991,25 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CopyOf = stringValue
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16306,6 +16490,25 @@ func (m *Rule) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			b := bool(v != 0)
 			m.Index = &b
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17916,6 +18119,44 @@ func (m *LifetimeChange) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1541:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TakenAt", wireType)
+			}
+			m.TakenAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TakenAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18341,6 +18582,25 @@ func (m *Past) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RulingNames = append(m.RulingNames, stringValue)
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			m.Retention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Retention |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

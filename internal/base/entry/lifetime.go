@@ -20,14 +20,27 @@ const (
 	leastSlack = 30 * time.Second
 )
 
-// ExpiresAt is the moment from which the file is gone.
-func (e *Entry) ExpiresAt() int64 {
-	return e.Trashed.limit(e.Expiry.Deadline(e.CreatedAt+e.CreatedDoubt, e.ModifiedAt+e.ModifiedDoubt))
+// ExpiresAt is the moment from which the file is gone. A retention outranks any expiry.
+func (e *Entry) ExpiresAt() int64 { return e.ExpiresIfWrittenAt(e.ModifiedAt + e.ModifiedDoubt) }
+
+// ExpiresIfWrittenAt is what ExpiresAt would be after a write.
+func (e *Entry) ExpiresIfWrittenAt(moment int64) int64 {
+	return e.end(e.CreatedAt+e.CreatedDoubt, moment)
 }
 
 // MayExpireAt is the moment from which the file is not served. It is ExpiresAt, unless the file's dates are in doubt.
-func (e *Entry) MayExpireAt() int64 {
-	return e.Trashed.limit(e.Expiry.Deadline(e.CreatedAt, e.ModifiedAt))
+func (e *Entry) MayExpireAt() int64 { return e.end(e.CreatedAt, e.ModifiedAt) }
+
+func (e *Entry) end(createdAt, modifiedAt int64) int64 {
+	return e.Trashed.limit(max(e.Expiry.Deadline(createdAt, modifiedAt), e.retainedFrom(modifiedAt)))
+}
+
+// DecidingExpiry is the expiry, or one that stands for the retention if that is what keeps the file.
+func (e *Entry) DecidingExpiry() *Expiry {
+	if e.Retention != 0 && e.RetainedUntil() == e.ExpiresAt() {
+		return &Expiry{Ttl: e.Retention, Anchor: Anchor_ANCHOR_MODIFIED}
+	}
+	return e.Expiry
 }
 
 // Deadline is when a file with these settings and times expires.

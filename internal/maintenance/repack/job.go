@@ -191,7 +191,7 @@ func (r *Repacker) coldCode(effort Effort) entry.Code {
 
 // outlivesItsExpiries tells a file whose end is always near from one that is about to end.
 func outlivesItsExpiries(e *entry.Entry) bool {
-	return e.Expiry.Slides() || e.Progress.PostponedUntil != 0 && e.ExpiresAt() > e.Progress.PostponedUntil
+	return e.DecidingExpiry().Slides() || e.Progress.PostponedUntil != 0 && e.ExpiresAt() > e.Progress.PostponedUntil
 }
 
 func (j *job) report() *catalog.RepackReport {

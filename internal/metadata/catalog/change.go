@@ -68,6 +68,8 @@ func (s *Shard) judge(c *Change) *Result {
 		refused := s.receipts.issueRefusal(c, refusal)
 		if refusal == Outcome_OUTCOME_CHECK_COPIES {
 			refused.DemandedCheck = s.leases.get(c.Writer).DemandedCheck
+		} else if refusal == Outcome_OUTCOME_RETAINED {
+			return retained(s.describeFor(c, e, link))
 		}
 		return refused
 	}
@@ -262,6 +264,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case c.Conditions.GetOnlyName() && len(e.GetLinks()) > 1:
 		return Outcome_OUTCOME_CONDITION_FAILED
+	case s.breaksRetention(c, e, link):
+		return Outcome_OUTCOME_RETAINED
 	case c.Destination != "" && !c.MayLeaveTrash && s.leavesTrash(e, link, c.Destination):
 		return Outcome_OUTCOME_LEAVES_TRASH
 	case c.Decoded && e.GetAttributes().IsEncoded():
@@ -292,7 +296,7 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 	e := &entry.Entry{
 		Id: id, CreatedAt: s.summary.Now, ModifiedAt: s.summary.Now, CreatedDoubt: s.doubt(), ModifiedDoubt: s.doubt(), Expiry: expiry,
 		Links:    []*entry.Link{{Name: name, Generation: id, Origin: id}},
-		Progress: &entry.Progress{Round: 1, Marks: 1},
+		Progress: &entry.Progress{Round: 1, Marks: 1}, Retention: s.rules.current().RetentionOf(name),
 	}
 	if s.behindRules(e) {
 		e.FollowedChange = s.summary.RuleChanges
@@ -303,6 +307,9 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 
 // write records a change of content, and lays its chunks over what was there. Without times, its bytes are first written now.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change, times timeindex.Index) {
+	if e.Retention != 0 { // Otherwise no rule has one for it.
+		e.RenewRetention(s.rules.current(), s.summary.Now)
+	}
 	e.ContentVersion, e.ModifiedAt, e.ModifiedDoubt = e.Version, s.summary.Now, s.doubt()
 	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
 		e.Attributes = e.Attributes.AfterChange()

@@ -24,8 +24,7 @@ func (c *core) hasExpired(e *entry.Entry) bool {
 // awaitsRules reports whether a file's expiry has passed, but a change of rules that the shard lacks might keep it.
 func (c *core) awaitsRules(e *entry.Entry) bool {
 	expiry, now := e.ExpiresAt(), c.summary.Now
-	return expiry <= now && expiry > c.rulesConfirmedAt() && e.ExpirySource != entry.ExpirySource_EXPIRY_SOURCE_REQUEST &&
-		(e.Trashed == nil || e.Trashed.Until > now)
+	return expiry <= now && expiry > c.rulesConfirmedAt() && e.EndsByRules() && (e.Trashed == nil || e.Trashed.Until > now)
 }
 
 func (c *core) rulesConfirmedAt() int64 {

@@ -23,7 +23,7 @@ func (l *layoutEditor) moveHorizon(e *entry.Entry) {
 	if l.hasMany(e) {
 		expiry = entry.Doubled(expiry, l.summary.Now)
 	}
-	e.Horizon = e.Expiry.NextHorizon(expiry, l.Granularity)
+	e.Horizon = e.DecidingExpiry().NextHorizon(expiry, l.Granularity)
 	l.raiseHolds(e, before)
 }
 
@@ -75,7 +75,7 @@ func (s *Shard) raisesManyFor(e *entry.Entry, c *Change) bool {
 		expiry := s.rules.expiryOf(c, c.Target.Name).Deadline(e.CreatedAt+e.CreatedDoubt, e.ModifiedAt+e.ModifiedDoubt)
 		return expiry > e.Horizon && s.layouts.raisesMany(e, expiry, 0)
 	case c.editsLayout():
-		return s.layouts.raisesMany(e, e.Expiry.Deadline(e.CreatedAt+e.CreatedDoubt, s.latestTime()), max(len(c.Chunks), 1))
+		return s.layouts.raisesMany(e, e.ExpiresIfWrittenAt(s.latestTime()), max(len(c.Chunks), 1))
 	}
 	return false
 }

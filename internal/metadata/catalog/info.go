@@ -27,6 +27,7 @@ func (c *core) fillInfo(info *Info, e *entry.Entry, link *entry.Link) *Info {
 		NamedAt: link.GetNamedAt(), Guest: link.GetGuest(),
 		File: e.Id, Version: e.Version, ContentVersion: e.ContentVersion, RewriteVersion: c.rewriteVersion(e),
 		Size: e.Size, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier, SizedEtag: e.SizedEtag,
+		RetainedUntil: e.RetainedUntil(),
 	}
 	if expiry := e.ExpiresAt(); expiry != entry.Never {
 		info.ExpiresAt = expiry

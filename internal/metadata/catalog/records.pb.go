@@ -1073,8 +1073,10 @@ type RuleWalk struct {
 	Records     int64 `protobuf:"varint,2,opt,name=records,proto3" json:"records,omitempty"`
 	NextRecords int64 `protobuf:"varint,3,opt,name=next_records,json=nextRecords,proto3" json:"next_records,omitempty"`
 	// The last file that it has come to.
-	After         uint64   `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
-	Mending       *Mending `protobuf:"bytes,1000,opt,name=mending,proto3" json:"mending,omitempty"`
+	After   uint64   `protobuf:"varint,4,opt,name=after,proto3" json:"after,omitempty"`
+	Mending *Mending `protobuf:"bytes,1000,opt,name=mending,proto3" json:"mending,omitempty"`
+	// The number of the last change that has brought a retention. It needs protocol.Retention.
+	LastRetention uint64 `protobuf:"varint,1540,opt,name=last_retention,json=lastRetention,proto3" json:"last_retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1144,13 @@ func (x *RuleWalk) GetMending() *Mending {
 		return x.Mending
 	}
 	return nil
+}
+
+func (x *RuleWalk) GetLastRetention() uint64 {
+	if x != nil {
+		return x.LastRetention
+	}
+	return 0
 }
 
 // Mending is the adoption of protocol.Safeguards, which files follow like a change of rules with this number and time.
@@ -1481,7 +1490,9 @@ type Info struct {
 	// Likewise: the log's time. No later change has an earlier one.
 	AsOf int64 `protobuf:"varint,221,opt,name=as_of,json=asOf,proto3" json:"as_of,omitempty"`
 	// Likewise: as in the entry.
-	CopyOf        string `protobuf:"bytes,1020,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	CopyOf string `protobuf:"bytes,1020,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
+	// When the retention ends or has ended, or zero. It needs protocol.Retention.
+	RetainedUntil int64 `protobuf:"varint,1540,opt,name=retained_until,json=retainedUntil,proto3" json:"retained_until,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1661,6 +1672,13 @@ func (x *Info) GetCopyOf() string {
 		return x.CopyOf
 	}
 	return ""
+}
+
+func (x *Info) GetRetainedUntil() int64 {
+	if x != nil {
+		return x.RetainedUntil
+	}
+	return 0
 }
 
 // Ending is the state of a file when one of its links ended.
@@ -3457,13 +3475,14 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x05began\x18\x04 \x01(\x03R\x05began\x12\x12\n" +
 	"\x04from\x18\x05 \x01(\x03R\x04from\x12\x16\n" +
 	"\x06length\x18\x06 \x01(\x03R\x06length\x12#\n" +
-	"\rsteadies_name\x18\a \x01(\bR\fsteadiesName\"\xa5\x01\n" +
+	"\rsteadies_name\x18\a \x01(\bR\fsteadiesName\"\xcd\x01\n" +
 	"\bRuleWalk\x12\x12\n" +
 	"\x04pass\x18\x01 \x01(\x04R\x04pass\x12\x18\n" +
 	"\arecords\x18\x02 \x01(\x03R\arecords\x12!\n" +
 	"\fnext_records\x18\x03 \x01(\x03R\vnextRecords\x12\x14\n" +
 	"\x05after\x18\x04 \x01(\x04R\x05after\x122\n" +
-	"\amending\x18\xe8\a \x01(\v2\x17.quarry.catalog.MendingR\amending\"3\n" +
+	"\amending\x18\xe8\a \x01(\v2\x17.quarry.catalog.MendingR\amending\x12&\n" +
+	"\x0elast_retention\x18\x84\f \x01(\x04R\rlastRetention\"3\n" +
 	"\aMending\x12\x17\n" +
 	"\x06number\x18\xe8\a \x01(\x04R\x06number\x12\x0f\n" +
 	"\x02at\x18\xe9\a \x01(\x03R\x02at\"=\n" +
@@ -3484,7 +3503,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\vEarlierRead\x12\x17\n" +
 	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\x12\x15\n" +
 	"\x05until\x18\xd8\b \x01(\x03R\x05until\x12\x17\n" +
-	"\x06serial\x18\xd9\b \x01(\x04R\x06serial\"\xb2\x05\n" +
+	"\x06serial\x18\xd9\b \x01(\x04R\x06serial\"\xda\x05\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -3513,7 +3532,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"otherNames\x12,\n" +
 	"\x11recovered_version\x18\xdc\x01 \x01(\x04R\x10recoveredVersion\x12\x14\n" +
 	"\x05as_of\x18\xdd\x01 \x01(\x03R\x04asOf\x12\x18\n" +
-	"\acopy_of\x18\xfc\a \x01(\tR\x06copyOf\"}\n" +
+	"\acopy_of\x18\xfc\a \x01(\tR\x06copyOf\x12&\n" +
+	"\x0eretained_until\x18\x84\f \x01(\x03R\rretainedUntil\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +

@@ -278,6 +278,7 @@ func (m *RuleWalk) CloneVT() *RuleWalk {
 	r.NextRecords = m.NextRecords
 	r.After = m.After
 	r.Mending = m.Mending.CloneVT()
+	r.LastRetention = m.LastRetention
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -419,6 +420,7 @@ func (m *Info) CloneVT() *Info {
 	r.RecoveredVersion = m.RecoveredVersion
 	r.AsOf = m.AsOf
 	r.CopyOf = m.CopyOf
+	r.RetainedUntil = m.RetainedUntil
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -1450,6 +1452,9 @@ func (this *RuleWalk) EqualVT(that *RuleWalk) bool {
 	if !this.Mending.EqualVT(that.Mending) {
 		return false
 	}
+	if this.LastRetention != that.LastRetention {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1685,6 +1690,9 @@ func (this *Info) EqualVT(that *Info) bool {
 		return false
 	}
 	if this.CopyOf != that.CopyOf {
+		return false
+	}
+	if this.RetainedUntil != that.RetainedUntil {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3406,6 +3414,13 @@ func (m *RuleWalk) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LastRetention != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRetention))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.Mending != nil {
 		size, err := m.Mending.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3737,6 +3752,13 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetainedUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedUntil))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.CopyOf) > 0 {
 		i -= len(m.CopyOf)
@@ -5892,6 +5914,9 @@ func (m *RuleWalk) SizeVT() (n int) {
 		l = m.Mending.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LastRetention != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRetention))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6079,6 +6104,9 @@ func (m *Info) SizeVT() (n int) {
 	l = len(m.CopyOf)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RetainedUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedUntil))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8999,6 +9027,25 @@ func (m *RuleWalk) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRetention", wireType)
+			}
+			m.LastRetention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRetention |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10086,6 +10133,25 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CopyOf = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedUntil", wireType)
+			}
+			m.RetainedUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16588,6 +16654,25 @@ func (m *RuleWalk) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastRetention", wireType)
+			}
+			m.LastRetention = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastRetention |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17683,6 +17768,25 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CopyOf = stringValue
 			iNdEx = postIndex
+		case 1540:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainedUntil", wireType)
+			}
+			m.RetainedUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -9,10 +9,10 @@ import (
 )
 
 // Appends that came as rows (rows.go) are answered in rows. Neighbouring successes share one Result, whose
-// rows each have ten numbers of an Info, little-endian, then its tier, and whether its ETag is a sized one.
+// rows each have eleven numbers of an Info, little-endian, then its tier, and whether its ETag is a sized one.
 // A row stands by itself, so a gateway hands each to its request undecoded. Any other result is sent whole.
 const (
-	resultNumbers  = 10
+	resultNumbers  = 11
 	resultRowBytes = 8*resultNumbers + 2
 )
 
@@ -25,7 +25,7 @@ type success struct {
 func appendResultRow(rows []byte, i *Info) []byte {
 	for _, number := range [resultNumbers]uint64{
 		i.File, i.Version, i.ContentVersion, i.RewriteVersion, uint64(i.Size),
-		uint64(i.Offset), uint64(i.ModifiedAt), uint64(i.ExpiresAt), uint64(i.Extents), uint64(i.LastNamedAt),
+		uint64(i.Offset), uint64(i.ModifiedAt), uint64(i.ExpiresAt), uint64(i.Extents), uint64(i.LastNamedAt), uint64(i.RetainedUntil),
 	} {
 		rows = binary.LittleEndian.AppendUint64(rows, number)
 	}
@@ -40,7 +40,7 @@ func readResultRow(row []byte, info *Info) {
 	*info = Info{
 		File: number(0), Version: number(1), ContentVersion: number(2), RewriteVersion: number(3), Size: int64(number(4)),
 		Offset: int64(number(5)), ModifiedAt: int64(number(6)), ExpiresAt: int64(number(7)), Extents: int64(number(8)), LastNamedAt: int64(number(9)),
-		Tier: entry.Tier(row[resultRowBytes-2]), SizedEtag: row[resultRowBytes-1] != 0,
+		RetainedUntil: int64(number(10)), Tier: entry.Tier(row[resultRowBytes-2]), SizedEtag: row[resultRowBytes-1] != 0,
 	}
 }
 

@@ -38,7 +38,7 @@ func (t *ruleTable) recordChanges(next *entry.RuleSet) {
 	for _, change := range next.Unannounced {
 		if change.Revision > t.current().Revision {
 			t.confirmRulesUntil(change.StoredAt) // The change counts from then on, however late it comes.
-			t.record(entry.LifetimeChanges(reached.In(change.Bucket), change))
+			t.recordChange(reached.In(change.Bucket), change)
 			reached = reached.With(change.Bucket, change.Rules)
 		}
 	}
@@ -49,8 +49,14 @@ func (t *ruleTable) recordChanges(next *entry.RuleSet) {
 	}
 	slices.Sort(buckets)
 	for _, bucket := range slices.Compact(buckets) {
-		t.record(entry.LifetimeChanges(reached.In(bucket), &entry.RuleChange{Bucket: bucket, Rules: next.In(bucket)}))
+		t.recordChange(reached.In(bucket), &entry.RuleChange{Bucket: bucket, Rules: next.In(bucket)})
 	}
+}
+
+// recordChange puts the retentions first, so that a shorter lifetime which comes with one ends no file that it covers.
+func (t *ruleTable) recordChange(before []*entry.Rule, change *entry.RuleChange) {
+	t.recordRetentions(before, change)
+	t.record(entry.LifetimeChanges(before, change))
 }
 
 // addChange counts a change of so many records, and returns the pass that they belong to.
@@ -101,6 +107,7 @@ func (t *ruleTable) followThrough(e *entry.Entry, last uint64) (concerned bool) 
 	names, spent := e.RuledNames(), t.spent
 	names.All = append(names.All, t.lostPrefixes(e)...)
 	pending := slices.DeleteFunc(t.pendingChanges(names.All, e.FollowedChange), func(p pendingChange) bool { return p.Number > last })
+	retentions := t.pendingRetentions(e)
 	t.chargeFollowing(t.spent - spent + len(pending)*len(names.All)/namesPerRecord)
 	if concerned = len(pending) > 0 && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_UNSETTLED; concerned {
 		first := make([]*entry.LifetimeChange, len(names.All))
@@ -117,10 +124,11 @@ func (t *ruleTable) followThrough(e *entry.Entry, last uint64) (concerned bool) 
 		})
 	}
 	for changes := range byNumber(pending, len(names.All)) {
+		concerned = retentions.followThrough(e, cmp.Or(changes...).Number) || concerned
 		concerned = e.Follow(names, changes) || concerned
 	}
 	e.FollowedChange = last
-	return concerned
+	return retentions.followThrough(e, last) || concerned
 }
 
 func (c *core) behindRules(e *entry.Entry) bool {
@@ -189,7 +197,7 @@ func byNumber(pending []pendingChange, names int) iter.Seq[[]*entry.LifetimeChan
 // awaitsWalk reports whether a change of rules has moved a file's expiry, and coverExpiry has yet to follow.
 func (c *core) awaitsWalk(e *entry.Entry) bool {
 	expiry := e.ExpiresAt()
-	return c.summary.RuleWalk != nil && e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_RULES &&
+	return c.summary.RuleWalk != nil && (e.ExpirySource == entry.ExpirySource_EXPIRY_SOURCE_RULES || e.Retention != 0) &&
 		(expiry > e.Horizon || expiry < cmp.Or(e.ExpiryCheck, entry.Never))
 }
 
@@ -234,7 +242,7 @@ func (s *Shard) walkFiles() {
 	}
 	s.w.DeleteRange(lifetimeChangeSpace.key(walk.Pass), lifetimeChangeSpace.key(walk.Pass+1))
 	if s.summary.RuleWalk = nil; walk.NextRecords > 0 {
-		s.summary.RuleWalk = &RuleWalk{Pass: walk.Pass + 1, Records: walk.NextRecords, Mending: walk.Mending}
+		s.summary.RuleWalk = &RuleWalk{Pass: walk.Pass + 1, Records: walk.NextRecords, Mending: walk.Mending, LastRetention: walk.LastRetention}
 	} else if walk.Mending != nil {
 		s.w.Delete(mendingRulesKey())
 	}

@@ -167,7 +167,8 @@ func (s *script) play(verb, subject string, o options) string {
 	case "rule": // It replaces the bucket's rules.
 		bucket, prefix, _ := strings.Cut(subject, "/")
 		after, _ := time.ParseDuration(o["cold"])
-		change := &entry.RuleChange{Bucket: bucket, Rules: []*entry.Rule{{Bucket: bucket, Prefix: prefix, ColdAfter: int64(after), Expiry: o.expiry()}}}
+		retention, _ := time.ParseDuration(o["retain"])
+		change := &entry.RuleChange{Bucket: bucket, Rules: []*entry.Rule{{Bucket: bucket, Prefix: prefix, ColdAfter: int64(after), Expiry: o.expiry(), Retention: int64(retention)}}}
 		if _, existing := o["existing"]; existing {
 			change.Existing = []string{prefix}
 		}

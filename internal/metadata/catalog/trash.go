@@ -81,7 +81,7 @@ func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 		through = link
 	}
 	kept.SettleExpiry(s.rules.current(), through.Name, s.summary.ClusterVersion)
-	kept.Id, kept.ExpiryCheck, kept.TransitionCheck = s.newID(), 0, 0
+	kept.Id, kept.ExpiryCheck, kept.TransitionCheck, kept.Retention = s.newID(), 0, 0, 0
 	kept.Links = []*entry.Link{{Name: link.Name, Generation: entry.TrashGeneration, Origin: kept.Id, Guest: link.Guest, Ruling: link.Ruling}}
 	kept.Trashed = &entry.Trashed{At: s.summary.Now, Until: s.latestTime() + int64(keptFor)}
 	for _, other := range e.Links {

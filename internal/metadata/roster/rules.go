@@ -33,11 +33,11 @@ func (r *Roster) setRules(command *Command, bucket string, rules []*entry.Rule) 
 		change.StoredAt, change.DueAt = command.StoredAt, command.StoredAt+command.StoredDoubt+int64(entry.Handover)
 	}
 	for _, rule := range rules {
-		if !rule.Disabled && (rule.Expiry != nil || rule.AbortAfter != 0) {
-			change.Rules = append(change.Rules, &entry.Rule{Bucket: bucket, Prefix: rule.Prefix, Expiry: rule.Expiry, AbortAfter: rule.AbortAfter})
+		if !rule.Disabled && (rule.Expiry != nil || rule.AbortAfter != 0 || rule.Retention != 0) {
+			change.Rules = append(change.Rules, &entry.Rule{Bucket: bucket, Prefix: rule.Prefix, Expiry: rule.Expiry, AbortAfter: rule.AbortAfter, Retention: rule.Retention})
 		}
 	}
-	if command.FilesFollow && len(entry.LifetimeChanges(before.In(bucket), change)) > 0 {
+	if command.FilesFollow && len(entry.LifetimeChanges(before.In(bucket), change))+len(entry.RetentionChanges(before.In(bucket), change)) > 0 {
 		r.RuleSet.Unannounced = append(slices.Clone(r.RuleSet.Unannounced), change)
 	}
 }
@@ -76,7 +76,7 @@ func keepingNever(old, rules []*entry.Rule) []*entry.Rule {
 		hasTTL[rule.Prefix] = hasTTL[rule.Prefix] || rule.Expiry != nil && !rule.Disabled
 		hasCold[rule.Prefix] = hasCold[rule.Prefix] || rule.ColdAfter != 0 && !rule.Disabled
 	}
-	rules = keepingIndex(old, rules)
+	rules = keepingUnsaid(old, rules)
 	for i, rule := range old {
 		kept := &entry.Rule{Bucket: rule.Bucket, Prefix: rule.Prefix, Name: rule.Name}
 		if rule.TTL() == entry.Never && !hasTTL[rule.Prefix] {
@@ -92,22 +92,22 @@ func keepingNever(old, rules []*entry.Rule) []*entry.Rule {
 	return rules
 }
 
-// keepingIndex returns a copy of some rules with what the old ones say about indexes, which a lifecycle cannot say.
-func keepingIndex(old, rules []*entry.Rule) []*entry.Rule {
+// keepingUnsaid returns a copy of some rules with the old ones' indexes and retentions, which a lifecycle cannot say.
+func keepingUnsaid(old, rules []*entry.Rule) []*entry.Rule {
 	rules = slices.Clone(rules)
 	for i, rule := range old {
-		if rule.Index == nil {
+		if rule.Index == nil && rule.Retention == 0 {
 			continue
 		}
 		heir := slices.IndexFunc(rules, func(r *entry.Rule) bool {
-			return r.Prefix == rule.Prefix && r.Name == rule.Name && r.Disabled == rule.Disabled && r.Index == nil
+			return r.Prefix == rule.Prefix && r.Name == rule.Name && r.Disabled == rule.Disabled && r.Index == nil && r.Retention == 0
 		})
 		if heir < 0 {
 			heir = min(i, len(rules))
 			rules = slices.Insert(rules, heir, &entry.Rule{Bucket: rule.Bucket, Prefix: rule.Prefix, Name: rule.Name, Disabled: rule.Disabled})
 		}
 		rules[heir] = rules[heir].CloneVT()
-		rules[heir].Index = rule.Index
+		rules[heir].Index, rules[heir].Retention = rule.Index, rule.Retention
 	}
 	return rules
 }

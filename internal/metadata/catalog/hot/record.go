@@ -19,7 +19,7 @@ type record struct {
 
 	id, layout, version, contentVersion, rewriteVersion, followedChange, notedSince uint64
 	size, extents, lastPageFrom                                                     int64
-	createdAt, modifiedAt, horizon, expiryCheck, transitionCheck                    int64
+	createdAt, modifiedAt, horizon, expiryCheck, transitionCheck, retention         int64
 	generation, origin                                                              uint64
 	round, marks, passMarks                                                         uint64
 	due, dirtyFrom, cursor, stagedExtents, stagedBytes                              int64
@@ -76,6 +76,7 @@ func (r *record) take(e *entry.Entry) {
 	r.generation, r.origin, r.round, r.marks, r.passMarks = link.Generation, link.Origin, p.Round, p.Marks, p.PassMarks
 	r.due, r.dirtyFrom, r.cursor, r.stagedExtents, r.stagedBytes = p.Due, p.DirtyFrom, p.Cursor, p.StagedExtents, p.StagedBytes
 	r.writesProcess, r.writesLatest, r.writesMoment, r.writesOthers = writes.Process, writes.Latest, writes.Moment, writes.Others
+	r.retention = e.Retention
 	r.tier, r.expirySource, r.permanentHolds, r.ingested, r.sizedEtag = e.Tier, e.ExpirySource, e.PermanentHolds, e.Ingested, e.SizedEtag
 }
 
@@ -104,7 +105,7 @@ func (r *record) open(m *opened) *entry.Entry {
 		Id: r.id, Layout: r.layout, Version: r.version, ContentVersion: r.contentVersion, RewriteVersion: r.rewriteVersion,
 		FollowedChange: r.followedChange, NotedSince: r.notedSince, Size: r.size, Extents: r.extents, LastPageFrom: r.lastPageFrom,
 		CreatedAt: r.createdAt, ModifiedAt: r.modifiedAt, Horizon: r.horizon, ExpiryCheck: r.expiryCheck, TransitionCheck: r.transitionCheck,
-		Tier: r.tier, ExpirySource: r.expirySource, PermanentHolds: r.permanentHolds, Ingested: r.ingested, SizedEtag: r.sizedEtag,
+		Tier: r.tier, ExpirySource: r.expirySource, PermanentHolds: r.permanentHolds, Ingested: r.ingested, SizedEtag: r.sizedEtag, Retention: r.retention,
 
 		BeforeAppends: seldom.beforeAppends, Adjustments: seldom.adjustments, ExpiryChanges: seldom.expiryChanges, TierChanges: seldom.tierChanges,
 		ReplacedExpiryChanges: seldom.replacedExpiryChanges, ConditionalTierChanges: seldom.conditionalTierChanges,

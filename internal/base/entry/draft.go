@@ -1,0 +1,17 @@
+package entry
+
+import "strings"
+
+// A restore or a sync writes a file as a draft, under a reserved name, and renames it once it is whole.
+const (
+	// DraftMark comes before the DraftDigits, which are hexadecimal and end the name.
+	DraftMark, DraftDigits = ".quarry-partial-", 32
+	// DraftSeparator comes before the mark in a cluster. It is a character that nobody's prefix has, unlike the dot of a rule for "app.log.".
+	DraftSeparator = "\u241f"
+)
+
+// IsDraft reports whether a name in a cluster is that of a draft.
+func IsDraft(name string) bool {
+	digits := max(len(name)-DraftDigits, 0)
+	return strings.HasSuffix(name[:digits], DraftSeparator+DraftMark) && strings.Trim(name[digits:], "0123456789abcdef") == ""
+}
