@@ -21,4 +21,8 @@ A read counts only if the node still leads its term when the panel has agreed.
 and kept it for its next start. `TestAnEditThatTheRootGroupHasDroppedIsNotLent` shows that in simulated time. A replica now lends its roster only if it has both the store's point and the edit.
 One that lags behind the stores lends the roster that it has kept, and a replica that is further on lends the newer one.
 
-**Left open.** If nobody restarts after the first story, the shard elects no leader once the old one is back, for 150 s at least. The fault model allows that stop, but the status only says to wait.
+**The first story could also stop the shard for good,** if nobody restarted. The old leader had forked, and told the follower that it had gone back, so neither counted for the next leader.
+A forked replica started again only once the panel had witnessed that leader, which could commit nothing without it. Elections went round once a second.
+Ignoring the forked replica's vote would not help, as no mark vouches for a machine that went back. So that replica now also starts again if a quorum of the panel has witnessed a term after its log's last,
+and has the present leader's seal. The first rules its own history out, and the second shows that the leader lacks nothing that was acknowledged. The root group seals only after a leap, and so can still stop in this way.
+The test is `TestAShardGoesOnBesideAReplicaThatHasAppliedADroppedChange`. No Spin model has a forked replica's new start.

@@ -56,30 +56,12 @@ func TestAChangeThatANewTimelineHasDroppedIsNotAcknowledged(t *testing.T) {
 func TestAChangeThatItsOwnTimelineHasDroppedIsNotAcknowledged(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
-		writes := func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/old", 0, nil) == nil }
-		c.Check(writes(), "no write")
-		c.Sleep(3 * time.Second)
-		leader, ignorant, forgetful := leaderAndFollowers(c)
-		c.Cut(ignorant, forgetful)
-		c.Cut(forgetful, ignorant)
-		revert := c.SnapshotMachine(forgetful)
-		c.Sleep(time.Second)
-		cutMetasFromStores(c)
-		c.Isolate(ignorant)
-		answer := putAt(c, leader, "default/new")
-		c.Sleep(100 * time.Millisecond)
-
-		c.Processes[leader].Pause()
-		revert()
-		cutOnlyFromStores(c, leader)
-		for range 6 {
-			c.Until("a new leader", time.Minute, writes)
-		}
+		leader, ignorant, forgetful, answer := dropAChangeWithinItsTimeline(c)
 		for _, name := range []string{ignorant, forgetful} {
 			c.FlushState(name)
 			c.CutPower(name)
 			c.Start(name)
-			c.Until("a restart", time.Minute, writes)
+			c.Until("a restart", time.Minute, takesWrites(c))
 		}
 		c.Carry = func(_ context.Context, from string, message rpc.Message) error {
 			if _, tells := message.(*timeline.Updates); tells && from == leader {
@@ -216,4 +198,52 @@ func TestAnEditThatTheRootGroupHasDroppedIsNotLent(t *testing.T) {
 		c.Check(!c.Meta.Roster().HasBucket("dropped"), "the edit was not dropped")
 		c.Check(!c.Assembled(leader).Meta.CachedRoster().HasBucket("dropped"), "the old leader keeps the dropped edit for its next start")
 	})
+}
+
+// The old leader keeps its log, and with it a committed entry that the others lack. It tells the follower that this has gone back.
+// Neither then counts for the next leader, which can commit nothing until the old one has started again.
+func TestAShardGoesOnBesideAReplicaThatHasAppliedADroppedChange(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
+		leader, _, _, answer := dropAChangeWithinItsTimeline(c)
+		c.Must(c.Write(catalog.Verb_VERB_PUT, "default/later", 0, nil))
+		c.Processes[leader].Resume()
+		c.Heal()
+		c.Sleep(2 * time.Second)
+		c.Until("the shard to go on", 10*time.Second, takesWrites(c))
+
+		_, found := c.Files.Stat(context.Background(), "default/later")
+		c.Must(found)
+		_, found = c.Files.Stat(context.Background(), "default/new")
+		c.Check(errors.Is(found, files.ErrNotFound), "the change was not dropped: %v", found)
+		c.Check(answer.Status == meta.Status_STATUS_UNKNOWN, "a change that was dropped got the answer %v", answer)
+	})
+}
+
+func takesWrites(c *rig.Cluster) func() bool {
+	return func() bool { return c.Write(catalog.Verb_VERB_PUT, "default/old", 0, nil) == nil }
+}
+
+// dropAChangeWithinItsTimeline leaves the old leader paused, and cut off from the stores. Its answer is to the put of default/new.
+func dropAChangeWithinItsTimeline(c *rig.Cluster) (leader, ignorant, forgetful string, answer *meta.Response) {
+	writes := takesWrites(c)
+	c.Check(writes(), "no write")
+	c.Sleep(3 * time.Second)
+	leader, ignorant, forgetful = leaderAndFollowers(c)
+	c.Cut(ignorant, forgetful)
+	c.Cut(forgetful, ignorant)
+	revert := c.SnapshotMachine(forgetful)
+	c.Sleep(time.Second)
+	cutMetasFromStores(c)
+	c.Isolate(ignorant)
+	answer = putAt(c, leader, "default/new")
+	c.Sleep(100 * time.Millisecond)
+
+	c.Processes[leader].Pause()
+	revert()
+	cutOnlyFromStores(c, leader)
+	for range 6 {
+		c.Until("a new leader", time.Minute, writes)
+	}
+	return leader, ignorant, forgetful, answer
 }

@@ -12,6 +12,8 @@ import (
 //
 // The leader counts a forked follower for nothing, and tells it so. The follower starts again as an empty
 // replica, but only once its panel has witnessed that leader, as until then its own history might be the one that lasts.
+// That leader may be unable to commit without it. So it is also enough that the panel has witnessed any leader later than the
+// follower's log, which rules that log out, and has taken the present leader's seal, which shows that this one lacks nothing.
 
 // answersUnseen reports whether the library would answer a leader that sends what follows an index by
 // acknowledging an entry from before a leap, whose term the replica cannot name until it has applied it.
@@ -34,7 +36,8 @@ func (g *group) leaveFork(term uint64) {
 	if t != nil && g.writes.idle() && g.quorum().MetBy(func(store string) bool {
 		return slices.ContainsFunc(t.Witnesses, func(w Witness) bool {
 			seen := w.Seen.Of(g.id)
-			return w.Name == store && seen.GetTerm() == term && seen.Founding == g.history.GetFounding() && seen.Recoveries == g.history.GetRecoveries()
+			superseded := seen.GetTerm() == term || seen.GetTerm() > g.log.end().Term && w.Seen.SealOf(g.id).GetTerm() == term
+			return w.Name == store && superseded && seen.Founding == g.history.GetFounding() && seen.Recoveries == g.history.GetRecoveries()
 		})
 	}) {
 		g.logger.Warn("this replica has entries that no client has heard of, and that its group has gone on without, so it starts again from the others", "ended", g.known.lastIndex)
