@@ -24,5 +24,5 @@ One that lags behind the stores lends the roster that it has kept, and a replica
 **The first story could also stop the shard for good,** if nobody restarted. The old leader had forked, and told the follower that it had gone back, so neither counted for the next leader.
 A forked replica started again only once the panel had witnessed that leader, which could commit nothing without it. Elections went round once a second.
 Ignoring the forked replica's vote would not help, as no mark vouches for a machine that went back. So that replica now also starts again if a quorum of the panel has witnessed a term after its log's last,
-and has the present leader's seal. The first rules its own history out, and the second shows that the leader lacks nothing that was acknowledged. The root group seals only after a leap, and so can still stop in this way.
+and has the present leader's seal. The first rules its own history out, and the second shows that the leader lacks nothing that was acknowledged. The root group seals only after a leap, so the rule seldom applies there. The story of its dropped edit did not stop it.
 The test is `TestAShardGoesOnBesideAReplicaThatHasAppliedADroppedChange`. No Spin model has a forked replica's new start.

@@ -197,6 +197,13 @@ func TestAnEditThatTheRootGroupHasDroppedIsNotLent(t *testing.T) {
 		}
 		c.Check(!c.Meta.Roster().HasBucket("dropped"), "the edit was not dropped")
 		c.Check(!c.Assembled(leader).Meta.CachedRoster().HasBucket("dropped"), "the old leader keeps the dropped edit for its next start")
+		c.Heal()
+		c.Sleep(2 * time.Second)
+		c.Until("the root group to go on", time.Minute, creates("last"))
+		c.Sleep(15 * time.Second)
+		for _, name := range allMetas {
+			c.Check(!c.Assembled(name).Meta.Roster().HasBucket("dropped") && c.Assembled(name).Meta.Roster().HasBucket("last"), "%s has the wrong roster", name)
+		}
 	})
 }
 
