@@ -43,6 +43,10 @@ type Rule struct {
 	// files are indexed and no others, as an index takes up to a quarter more space: turn it on for logs that are appended or
 	// uploaded. The files that exist then get one too. See journal/line-index.md.
 	Index Switch `json:"index,omitempty"`
+	// RetainSeconds makes the files append-only until so long after their last write, those that exist too, and keeps them
+	// from expiring. Of all rules that match, the longest counts. It is off at zero, as nobody can take it back from a file that it
+	// has covered: set it for logs that must be shown to be unchanged. See journal/retention.md.
+	RetainSeconds int64 `json:"retain_seconds,omitempty"`
 	// Disabled rules are kept, and decide nothing.
 	Disabled bool `json:"disabled,omitempty"`
 }

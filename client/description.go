@@ -51,6 +51,8 @@ type Lifetime struct {
 	Ingested bool   `json:"ingested,omitzero"`
 	// SlidesAs is a second name whose rule counts: it gave the TTL, and that of RuledAs gave LeastLife.
 	SlidesAs string `json:"slides_as,omitempty"`
+	// Retention counts from the last change of content, and outranks all of the above.
+	Retention time.Duration `json:"retention_nanoseconds,omitzero"`
 	// CreatedDoubt and ModifiedDoubt say how much later those moments may have been, if the cluster's clocks disagreed. The file is kept that much longer.
 	CreatedDoubt  time.Duration `json:"created_doubt_nanoseconds,omitzero"`
 	ModifiedDoubt time.Duration `json:"modified_doubt_nanoseconds,omitzero"`

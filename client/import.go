@@ -21,11 +21,21 @@ type Import struct {
 	// Replace lets it replace a file that has no other name. One that has is refused with [ErrExists].
 	// Without it, a name that is taken is refused with [ErrPreconditionFailed].
 	Replace bool `json:"replace,omitempty"`
+	// After, with Replace, is the size of the file that has the name. That keeps its bytes, and only the rest is sent. So a retained copy can grow.
+	After *int64 `json:"after,omitempty"`
 	// Times are those of all its bytes, as in an export. Without them each byte counts as written at any time from Created to Modified.
 	Times []byte `json:"times,omitempty"`
 	// CopyOf is a note of up to 64 bytes on where the file comes from. It stays until something other than an import changes the file.
 	CopyOf string `json:"copy_of,omitempty"`
 	Description
+}
+
+// BodySize is how many of the file's bytes are sent.
+func (i *Import) BodySize() int64 {
+	if i.After != nil {
+		return i.Size - *i.After
+	}
+	return i.Size
 }
 
 // Imported is the result of an import.
@@ -47,7 +57,7 @@ func (c *Client) Import(ctx context.Context, file Import, open func() io.Reader,
 		return Imported{}, err
 	}
 	head = append(head, '\n')
-	r.query, r.body = "import", payload{int64(len(head)) + file.Size, func() io.Reader { return io.MultiReader(bytes.NewReader(head), open()) }}
+	r.query, r.body = "import", payload{int64(len(head)) + file.BodySize(), func() io.Reader { return io.MultiReader(bytes.NewReader(head), open()) }}
 	for _, option := range options {
 		option(r)
 	}

@@ -24,6 +24,8 @@ type Info struct {
 	Mtime time.Time `json:"mtime,omitzero"`
 	// Expires is zero for a permanent file.
 	Expires time.Time `json:"expires,omitzero"`
+	// RetainedUntil is when the retention ends, or has ended. It is zero for a file without one. See [Rule.RetainSeconds].
+	RetainedUntil time.Time `json:"retained_until,omitzero"`
 	// OtherNames counts the file's further links. Only reads report it.
 	OtherNames int `json:"other_names,omitempty"`
 	// NamedAt is when a link or a rename gave the file the name that was asked for, or zero. Only reads report it.
@@ -52,12 +54,15 @@ func parseInfo(header http.Header) (Info, error) {
 	if mediaType := header.Get("Content-Type"); mediaType != "application/octet-stream" { // That is what a file without one gets.
 		info.ContentType = mediaType
 	}
-	var errs [9]error
+	var errs [10]error
 	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
 	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)
 	info.Modified, errs[2] = http.ParseTime(header.Get("Last-Modified"))
 	if expires := header.Get("Quarry-Expires-At"); expires != "" {
 		info.Expires, errs[3] = time.Parse(time.RFC3339Nano, expires)
+	}
+	if until := header.Get("Quarry-Retained-Until"); until != "" {
+		info.RetainedUntil, errs[9] = time.Parse(time.RFC3339Nano, until)
 	}
 	if extents := header.Get("Quarry-Extents"); extents != "" {
 		info.Extents, errs[4] = strconv.ParseInt(extents, 10, 64)

@@ -1,6 +1,6 @@
 #!/bin/sh
 # Starts a cluster, ships the logs of three services into it, and shows them being repacked meanwhile.
-# Then it finds one line by pattern, by time and by index, verifies every byte, and cleans up.
+# Then it finds one line by pattern, by time and by index, shows that a retained log refuses a change, verifies every byte, and cleans up.
 set -eu
 
 quarry=${QUARRY_BINARY:-$(PATH=$(dirname "$0")/../bin:$PATH && command -v quarry || true)}
@@ -155,6 +155,16 @@ cat "$work/stats"
 grep -qF "$(sed -n 54321p "$work/late")" "$work/shown" || fail "the search by index missed it"
 grep -q 'skipped [0-9.]* MiB' "$work/stats" || fail "the search used no index"
 show grep --field service=web --by event --until 2023-11-15 --newest --limit 2 shop/
+
+echo
+echo "A retention lets the billing log only grow, for seven years after its last line. Not even this admin can change it."
+show bucket rule 'shop/billing*' --retain 2555d --yes
+printf '\n$ quarry truncate shop/billing.log 0\n'
+if "$quarry" truncate shop/billing.log 0 2>"$work/refusal"; then fail "a retained log was emptied"; fi
+cat "$work/refusal"
+grep -q retained "$work/refusal" || fail "that was refused for another reason"
+echo '{"service":"billing","msg":"day closed"}' | tee -a "$work/shipped" | "$quarry" append shop/billing.log >/dev/null || fail "a retained log did not grow"
+show stat shop/billing.log
 
 echo
 for log in $logs; do

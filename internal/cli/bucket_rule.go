@@ -24,18 +24,23 @@ or "inherit", which leaves it to a wider rule.
 A lifetime counts from a file's last write, so a log keeps each line that long.
 A longer lifetime, or the removal of one, also keeps the files that exist. A new
 or shorter one counts only for new files, unless --existing is given. No rule
-changes an expiry that was set for the file itself: "quarry expire" does.`
+changes an expiry that was set for the file itself: "quarry expire" does.
+
+A retention lets files only grow, until that long after their last write. It
+covers those that exist, outranks any lifetime, and binds admins too. A shorter
+one, or its removal, counts only for new files.`
 
 func (a *app) bucketRuleCommand() *cobra.Command {
 	edit := ruleEdit{coldAfter: ruleTime{mayBeAtOnce: true}}
 	cmd := &cobra.Command{
 		Use:   "rule BUCKET[/FOLDER/]",
-		Short: "Set how long files live, when they go cold, and whether they are indexed",
+		Short: "Set how long files live, whether they can change, when they go cold, and whether they are indexed",
 		Long:  ruleHelp,
 		Example: `  quarry bucket rule logs --ttl 30d --cold-after 12h
   quarry bucket rule logs/audit/ --ttl none
   quarry bucket rule logs/debug/ --ttl 1d --existing
   quarry bucket rule logs/nginx/ --index
+  quarry bucket rule logs/payments/ --retain 2555d
   quarry bucket rule logs/debug/ --remove
   quarry bucket rule 'logs/app.log.*' --ttl 7d`,
 		Args:              cobra.ExactArgs(1),
@@ -49,6 +54,9 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 			}
 			if _, known := indexSettings[edit.index]; !known && cmd.Flags().Changed("index") {
 				return usagef("give --index, --index=false or --index=inherit")
+			}
+			if err := edit.confirmRetention(cmd); err != nil {
+				return err
 			}
 			return a.withClient(func(c *client.Client) error {
 				if err := edit.carryOut(cmd, c); err != nil {
@@ -70,7 +78,10 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 	// --index is off by default for files that are not ingested: client.Rule says what it gains and costs (journal/line-index.md).
 	cmd.Flags().StringVar(&edit.index, "index", "", "index the files' lines for grep, those that exist too; or with =false not even ingested ones, or =inherit")
 	cmd.Flags().Lookup("index").NoOptDefVal = "true"
-	settings := []string{"ttl", "anchor", "cold-after", "existing", "index"}
+	// --retain is off by default, as it cannot be taken back: client.Rule says when to set it (journal/retention.md).
+	cmd.Flags().Var(&edit.retain, "retain", "`time` after a file's last write for which it can only grow, or \"none\" to cover no further files")
+	cmd.Flags().BoolVar(&edit.yes, "yes", false, "set a retention without asking")
+	settings := []string{"ttl", "anchor", "cold-after", "existing", "index", "retain"}
 	for _, setting := range settings {
 		cmd.MarkFlagsMutuallyExclusive("remove", setting)
 	}
@@ -111,8 +122,8 @@ var indexSettings = map[string]client.Switch{"true": client.On, "false": client.
 // ruleEdit is what the command line asks of the rule for one prefix.
 type ruleEdit struct {
 	bucket, prefix, anchor, index string
-	ttl, coldAfter                ruleTime
-	existing, remove              bool
+	ttl, coldAfter, retain        ruleTime
+	existing, remove, yes         bool
 }
 
 func (e *ruleEdit) aimAt(argument string) error {
@@ -127,19 +138,24 @@ func (e *ruleEdit) aimAt(argument string) error {
 
 func (e *ruleEdit) carryOut(cmd *cobra.Command, c *client.Client) error {
 	var (
-		edited  []client.Rule
-		refusal error
+		before, edited []client.Rule
+		refusal        error
 	)
 	err := c.UpdateBucketRules(cmd.Context(), e.bucket, func(rules []client.Rule) []client.Rule {
+		before = rules
 		if edited, refusal = e.apply(slices.Clone(rules)); refusal != nil {
 			return rules // Putting them back finishes an earlier attempt that did not reach every shard.
 		}
 		return edited
 	})
-	if err = cmp.Or(err, refusal); err == nil && (e.remove || e.ttl.text != "") {
+	if err = cmp.Or(err, refusal); err != nil {
+		return err
+	}
+	if e.remove || e.ttl.text != "" {
 		e.warnOfOtherRules(cmd.ErrOrStderr(), edited)
 	}
-	return err
+	e.warnOfRetention(cmd, before, edited)
+	return nil
 }
 
 // apply edits a bucket's rules. A lifecycle of S3 may have given the prefix several, and disabled ones, which stay as they are.
@@ -178,6 +194,12 @@ func (e *ruleEdit) apply(rules []client.Rule) ([]client.Rule, error) {
 			r.Index = 0
 		}
 		own[0].Index = indexSettings[e.index]
+	}
+	if e.retain.text != "" {
+		for _, r := range own {
+			r.RetainSeconds = 0
+		}
+		own[0].RetainSeconds = e.retain.seconds
 	}
 	if lasting.TTLSeconds != 0 {
 		lasting.TTLAnchor, lasting.Existing = anchor, e.existing

@@ -37,6 +37,9 @@ func describeRules(w io.Writer, bucket string, rules []client.Rule) {
 			coldAfter = "none"
 		}
 		abortAfter += map[client.Switch]string{client.On: " (indexed)", client.Off: " (not indexed)"}[r.Index]
+		if r.RetainSeconds != 0 {
+			abortAfter += " (retained for " + formatRuleTime(r.RetainSeconds) + ")"
+		}
 		if r.Disabled {
 			abortAfter += " (the rule is disabled)"
 		}

@@ -23,6 +23,9 @@ func (a *app) statCommand() *cobra.Command {
 			return a.print(cmd, namedInfo{file.String(), info}, func(w io.Writer) {
 				fmt.Fprintf(w, "%s\n  size\t%d (%s)\n  pieces\t%d\n", file, info.Size, formatBytes(info.Size), info.Extents)
 				fmt.Fprintf(w, "  modified\t%s\n  expires\t%s\n", formatTime(info.Modified), formatTime(info.Expires))
+				if !info.RetainedUntil.IsZero() {
+					fmt.Fprintf(w, "  retained until\t%s\n", formatTime(info.RetainedUntil))
+				}
 				if !info.Mtime.IsZero() {
 					fmt.Fprintf(w, "  mtime\t%s\n", formatTime(info.Mtime))
 				}

@@ -21,6 +21,7 @@ func (f *File) CheckCopy(found *client.Description) error {
 		{"its owner", f.sameOwner(found)},
 		{"tier", found.Cold || !f.Cold},
 		{"expiry", f.isOutlastedBy(found)},
+		{"retention", found.Lifetime.Retention >= f.Lifetime.Retention},
 		{"the rules that it follows", f.sameRules(found)},
 		{"the trash that takes it", f.TrashAs == "" || entry.BucketOf(f.TrashAs) == entry.BucketOf(found.TrashAs) || f.sameTrash(found)},
 	} {

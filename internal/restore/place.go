@@ -55,7 +55,12 @@ func (c *cluster) putAlone(ctx context.Context, file *File, index int, found *cl
 			return p, err
 		}
 		p.Result = Restored
-		p.fileID, err = c.write(ctx, file, put, old)
+		continues, err := c.continues(ctx, file, put.Name, there, old)
+		if continues {
+			p.fileID, err = c.sendRest(ctx, file, put, old)
+		} else if err == nil {
+			p.fileID, err = c.write(ctx, file, put, old)
+		}
 		return p, err
 	})
 }

@@ -127,5 +127,5 @@ func (f *File) mayHaveExpired() bool {
 	} else if life.TTL != 0 {
 		end = f.Created.Add(life.TTL)
 	}
-	return !end.IsZero() && time.Until(end) < time.Minute && time.Until(f.Created.Add(life.LeastLife)) < time.Minute
+	return !end.IsZero() && time.Until(f.Modified.Add(life.Retention)) < time.Minute && time.Until(end) < time.Minute && time.Until(f.Created.Add(life.LeastLife)) < time.Minute
 }

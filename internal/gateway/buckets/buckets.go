@@ -115,7 +115,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if err := checkRules(rules, call.Existing); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkSettings(call.Settings), s.checkIndexRules(ctx, rules)); err != nil {
+	if err := cmp.Or(checkSettings(call.Settings), s.checkRuleGates(ctx, rules)); err != nil {
 		return err
 	}
 	settings, err := s.checkPipelines(ctx, call.Settings)

@@ -107,8 +107,8 @@ func checkRules(rules []*entry.Rule, existing []string) error {
 		switch {
 		case len(rule.Prefix) > files.MaxKeyBytes || len(rule.Name) > maxRuleNameBytes || !utf8.ValidString(rule.Prefix) || !utf8.ValidString(rule.Name):
 			flaw = fmt.Sprintf("a prefix is at most %d bytes of UTF-8, and a name at most %d", files.MaxKeyBytes, maxRuleNameBytes)
-		case rule.Expiry == nil && rule.ColdAfter == 0 && rule.AbortAfter == 0 && rule.Index == nil:
-			flaw = "it needs a TTL, an index setting, or a time after which files go cold or uploads are aborted"
+		case rule.Expiry == nil && rule.ColdAfter == 0 && rule.AbortAfter == 0 && rule.Index == nil && rule.Retention == 0:
+			flaw = "it needs a TTL, a retention, an index setting, or a time after which files go cold or uploads are aborted"
 		case !hasSoundTimes(rule):
 			flaw = "its times must be spans of more than zero, up to a hundred years"
 		case rule.TTL() == entry.Never && !rule.Disabled && expiring[rule.Prefix]:
@@ -128,5 +128,5 @@ func hasSoundTimes(rule *entry.Rule) bool {
 	fits := func(span int64) bool { return 0 <= span && span <= int64(entry.MaxTTL) }
 	ttl := rule.Expiry.GetTtl()
 	return (rule.Expiry == nil || rule.Expiry.EqualVT(entry.Permanent()) || rule.Expiry.At == 0 && ttl > 0 && fits(ttl)) &&
-		(fits(rule.ColdAfter) || rule.ColdAfter == entry.Never) && fits(rule.AbortAfter)
+		(fits(rule.ColdAfter) || rule.ColdAfter == entry.Never) && fits(rule.AbortAfter) && fits(rule.Retention)
 }

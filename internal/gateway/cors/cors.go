@@ -21,7 +21,7 @@ const MaxAgeSeconds = 600
 
 // exposed ends in a wildcard, for S3's metadata. The names before it are for browsers that know none.
 const exposed = "ETag, Accept-Ranges, Content-Range, Content-Length, Content-Encoding, Content-Disposition, Date, Retry-After, " +
-	"Quarry-File-Id, Quarry-Version, Quarry-Size, Quarry-Offset, Quarry-Expires-At, Quarry-Error, *"
+	"Quarry-File-Id, Quarry-Version, Quarry-Size, Quarry-Offset, Quarry-Expires-At, Quarry-Retained-Until, Quarry-Error, *"
 
 // Settings is keyring.Ring.
 type Settings interface {

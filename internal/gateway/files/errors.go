@@ -3,6 +3,7 @@ package files
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
@@ -70,6 +71,9 @@ func refusal(result *catalog.Result) error {
 	case catalog.Outcome_OUTCOME_UNREAD:
 		return ErrUnread
 	case catalog.Outcome_OUTCOME_RETAINED:
+		if until := result.Info.GetRetainedUntil(); until != 0 {
+			return fmt.Errorf("%w until %s", ErrRetained, time.Unix(0, until).UTC().Add(time.Second-1).Format(time.RFC3339))
+		}
 		return ErrRetained
 	case catalog.Outcome_OUTCOME_STALE_SETTINGS:
 		return ErrStaleSettings

@@ -6,8 +6,10 @@ import (
 	"math"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Census is a page of all files, shard by shard.
@@ -108,12 +110,26 @@ func (s *Service) export(ctx context.Context, w Wanted, longest int64, open func
 	}
 }
 
-// pastOfPut is nil for a link, which has no dates of its own.
+// pastOfPut is nil for a link or a range, which has no dates of its own.
 func (r *Request) pastOfPut() *entry.Past {
-	if r.Verb != catalog.Verb_VERB_PUT && r.Verb != catalog.Verb_VERB_TRUNCATE {
+	if r.Verb != catalog.Verb_VERB_PUT && r.Verb != catalog.Verb_VERB_TRUNCATE && !r.continuesCopy() {
 		return nil
 	}
 	return r.Past
+}
+
+// continuesCopy is true of an import that adds to a file what its original has gained.
+func (r *Request) continuesCopy() bool {
+	return r.Verb == catalog.Verb_VERB_OVERWRITE && r.Past.GetModifiedAt() != 0
+}
+
+// checkImport is the gate of protocol.Retention.
+func (s *Service) checkImport(r *Request) error {
+	if r == nil || r.Past == nil || r.Past.Retention == 0 && !r.continuesCopy() || s.meta.Roster().Allows(protocol.Retention) {
+		return nil
+	}
+	return fmt.Errorf(`%w: a retained file needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
+		roster.ErrRefused, protocol.Retention)
 }
 
 // NoteBackup records how far a backup has come, in the first shard. It returns false if there was none to forget.

@@ -65,6 +65,7 @@ type ruleJSON struct {
 	NeverCold         bool    `json:"never_cold,omitempty"`
 	AbortAfterSeconds uint32  `json:"abort_after_seconds,omitempty"`
 	Index             *bool   `json:"index,omitempty"`
+	RetainSeconds     uint32  `json:"retain_seconds,omitempty"`
 	Disabled          bool    `json:"disabled,omitempty"`
 	// Existing is an order, and is not stored.
 	Existing bool `json:"existing,omitempty"`
@@ -103,7 +104,7 @@ func (r ruleJSON) ttl() int64 {
 
 func (r ruleJSON) rule() *entry.Rule {
 	rule := &entry.Rule{
-		Name: r.Name, Prefix: r.Prefix, Disabled: r.Disabled, Index: r.Index,
+		Name: r.Name, Prefix: r.Prefix, Disabled: r.Disabled, Index: r.Index, Retention: int64(r.RetainSeconds) * int64(time.Second),
 		ColdAfter: int64(r.ColdAfterSeconds) * int64(time.Second), AbortAfter: int64(r.AbortAfterSeconds) * int64(time.Second),
 	}
 	if r.NeverExpires {
@@ -124,7 +125,7 @@ func describeRule(rule *entry.Rule) ruleJSON {
 	seconds := func(span int64) uint32 { return uint32(span / int64(time.Second)) }
 	r := ruleJSON{
 		Name: rule.Name, Prefix: rule.Prefix, Disabled: rule.Disabled, AbortAfterSeconds: seconds(rule.AbortAfter),
-		NeverExpires: rule.TTL() == entry.Never, NeverCold: rule.ColdAfter == entry.Never, Index: rule.Index,
+		NeverExpires: rule.TTL() == entry.Never, NeverCold: rule.ColdAfter == entry.Never, Index: rule.Index, RetainSeconds: seconds(rule.Retention),
 	}
 	if ttl := rule.Expiry.GetTtl(); ttl != 0 {
 		r.TTLSeconds, r.TTLAnchor = new(seconds(ttl)), anchorNames[rule.Expiry.Anchor]

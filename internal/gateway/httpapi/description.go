@@ -47,7 +47,7 @@ func exportedDescription(d *entry.Description) client.Description {
 		Lifetime: client.Lifetime{
 			At: moment(expiry.GetAt()), TTL: time.Duration(expiry.GetTtl()), Slides: expiry.Slides(), LeastLife: time.Duration(expiry.GetLeastLife()),
 			Ruled: past.Ruled, RuledAs: past.RuledAs, SlidesAs: past.SlidesAs, Ingested: past.Ingested,
-			CreatedDoubt: time.Duration(past.CreatedDoubt), ModifiedDoubt: time.Duration(past.ModifiedDoubt),
+			CreatedDoubt: time.Duration(past.CreatedDoubt), ModifiedDoubt: time.Duration(past.ModifiedDoubt), Retention: time.Duration(past.Retention),
 		},
 		RulingNames: past.RulingNames, RulingPresumed: past.RulingPresumed, TrashAs: past.TrashAs, MD5: hex.EncodeToString(d.Attributes.GetMd5()),
 		Cold: d.Tier == entry.Tier_TIER_COLD, TierSet: moment(past.TierSetAt),
@@ -76,7 +76,7 @@ func importRequest(file *client.Import) (*files.Request, error) {
 		CreatedAt: moment(file.Created), ModifiedAt: moment(file.Modified), LastNamedAt: moment(file.Named), TierSetAt: moment(file.TierSet),
 		Ruled: life.Ruled, RuledAs: life.RuledAs, Ingested: life.Ingested, Guest: len(file.Names) == 0 && len(file.GuestNames) > 0,
 		CopyOf: file.CopyOf, SlidesAs: life.SlidesAs, RulingNames: file.RulingNames, RulingPresumed: file.RulingPresumed, TrashAs: file.TrashAs,
-		CreatedDoubt: int64(life.CreatedDoubt), ModifiedDoubt: int64(life.ModifiedDoubt),
+		CreatedDoubt: int64(life.CreatedDoubt), ModifiedDoubt: int64(life.ModifiedDoubt), Retention: int64(life.Retention),
 	}}
 	if !life.At.IsZero() || life.TTL != 0 {
 		r.Expiry = &entry.Expiry{At: moment(life.At), Ttl: int64(life.TTL), LeastLife: int64(life.LeastLife)}
@@ -98,6 +98,10 @@ func importRequest(file *client.Import) (*files.Request, error) {
 	switch {
 	case file.Size < 0 || file.Created.IsZero() || file.Modified.IsZero():
 		return nil, invalid("an import needs size, created and modified")
+	case life.Retention < 0 || life.Retention > entry.MaxTTL:
+		return nil, invalid("a retention is a span of up to a hundred years")
+	case file.After != nil:
+		return nil, invalid("after goes with replace in a PUT, and is no more than the size")
 	case len(file.CopyOf) > maxCopyOfBytes:
 		return nil, invalid("copy_of has at most %d bytes", maxCopyOfBytes)
 	case len(file.RulingNames) > entry.MaxLinks || slices.ContainsFunc(file.RulingNames, isNoName):

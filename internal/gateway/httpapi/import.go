@@ -62,10 +62,14 @@ func (x *exchange) importFile() error {
 	if err != nil {
 		return err
 	}
-	if file.Name != "" || x.r.ContentLength != int64(len(line))+file.Size {
+	if file.Name != "" || x.r.ContentLength != int64(len(line))+file.BodySize() {
 		return invalid("the line has no name, and Content-Length counts it and the file's size")
 	}
 	file.Name = x.name
+	after := file.After
+	if after != nil && file.Replace && 0 <= *after && *after <= file.Size {
+		file.After = nil
+	}
 	request, err := importRequest(file)
 	if err != nil {
 		return err
@@ -77,6 +81,11 @@ func (x *exchange) importFile() error {
 		request.Conditions = conditions
 	case conditions != nil:
 		return invalid("only an import that replaces takes conditions")
+	}
+	if after != nil {
+		request.Verb, request.Offset, request.Length = catalog.Verb_VERB_OVERWRITE, *after, file.Size-*after
+		request.Times, request.Conditions = request.Times.Cursor().Slice(*after, file.Size), cmp.Or(request.Conditions, &catalog.Conditions{})
+		request.Conditions.Size = after
 	}
 	request.IdempotencyKey, _ = x.header(keyHeader)
 	request.Body = io.MultiReader(io.LimitReader(head, int64(head.Buffered())), x.r.Body)

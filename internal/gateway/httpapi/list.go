@@ -23,6 +23,7 @@ type listedJSON struct {
 	Modified       string `json:"modified"`
 	Mtime          string `json:"mtime,omitempty"`
 	Expires        string `json:"expires,omitempty"`
+	RetainedUntil  string `json:"retained_until,omitempty"`
 	FileID         uint64 `json:"file_id,string,omitempty"`
 	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
 	OtherNames     uint32 `json:"other_names,omitempty"`
@@ -73,6 +74,9 @@ func describeListed(item files.Listed) listedJSON {
 	}
 	if item.Info.ExpiresAt != 0 {
 		file.Expires = formatTime(item.Info.ExpiresAt)
+	}
+	if item.Info.RetainedUntil != 0 {
+		file.RetainedUntil = formatTime(item.Info.RetainedUntil)
 	}
 	return file
 }

@@ -4,13 +4,17 @@ import (
 	"fmt"
 	"net/http"
 	"net/url"
+	"time"
 
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// showExpiration says when the path's object expires. It names the rule that decides
+// showExpiration says when the path's object expires, and until when it is retained. It names the rule that decides
 // for that name, unless the object has its expiry from a request or an earlier rule.
 func (x *exchange) showExpiration(info *catalog.Info) {
+	if info.RetainedUntil != 0 {
+		x.w.Header().Set("Quarry-Retained-Until", time.Unix(0, info.RetainedUntil).UTC().Format(time.RFC3339Nano))
+	}
 	if info.ExpiresAt == 0 {
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/timeindex"
 )
 
 // census returns a page of the shard's files by id. Unlike a listing by name, its pages miss no file that is renamed between them.
@@ -83,16 +84,27 @@ func (s *Shard) checkRestore(c *Change, existing *entry.Entry) Outcome {
 	if s.givePast(trial, c); trial.ExpiresAt() <= s.summary.Now {
 		return Outcome_OUTCOME_EXPIRY_IN_PAST
 	}
-	if len(existing.GetLinks()) > 1 {
+	if len(existing.GetLinks()) > 1 && c.Verb != Verb_VERB_OVERWRITE {
 		return Outcome_OUTCOME_EXISTS
 	}
 	return Outcome_OUTCOME_DONE
 }
 
-// restore follows a put, or the truncation that ends the writing of a sparse file. The holds
-// that those took stay, as one that lasts too long does no harm.
+// continuing prepares an import that adds to a copy what its original has gained. That may be a retained
+// file, so whatever the import says, the bytes that are there keep their dates and their retention.
+func continuing(c *Change, e *entry.Entry, times timeindex.Index) (*Change, timeindex.Index) {
+	c = c.CloneVT()
+	past := c.Past
+	past.CreatedAt, past.CreatedDoubt, past.Retention = e.CreatedAt, e.CreatedDoubt, max(past.Retention, e.Retention)
+	past.ModifiedAt, past.ModifiedDoubt = max(past.ModifiedAt, e.ModifiedAt), max(past.ModifiedDoubt, e.ModifiedDoubt)
+	past.LastNamedAt = max(past.LastNamedAt, e.LastNamedAt)
+	return c, within(times, e.ModifiedAt, entry.Never)
+}
+
+// restore follows a put, the truncation that ends the writing of a sparse file, or the overwrite that continues a copy.
+// The holds that those took stay, as one that lasts too long does no harm.
 func (s *Shard) restore(e *entry.Entry, c *Change) {
-	if c.Verb == Verb_VERB_TRUNCATE {
+	if c.Verb != Verb_VERB_PUT {
 		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		s.setAttributes(e, c)
 	} else if size := e.Size; c.FinalGap > 0 {
@@ -106,8 +118,12 @@ func (s *Shard) restore(e *entry.Entry, c *Change) {
 
 // givePast counts the rule of the name that the file gets too, as the rename or the link that once gave it that name did.
 func (s *Shard) givePast(e *entry.Entry, c *Change) {
+	links := e.Links
+	if c.Verb == Verb_VERB_OVERWRITE { // Its names stay as they are.
+		e.Links = []*entry.Link{{Name: c.Target.Name}}
+	}
 	e.Restore(c.Past, e.Links[0].Name, s.rules.current(), s.summary.Now, s.summary.ClusterVersion)
-	if c.Imports {
+	if e.Links = links; c.Imports {
 		e.ComeUnder(s.rules.current(), s.summary.ClusterVersion)
 	}
 }

@@ -183,6 +183,9 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 		markRewritten(e, 0)
 		s.write(e, 0, c, times)
 	case Verb_VERB_OVERWRITE:
+		if c.Past != nil {
+			c, times = continuing(c, e, times)
+		}
 		s.markEdited(e, c)
 		if len(c.Chunks) == 0 && c.Offset > e.Size { // No bytes are written, but the gap before them is.
 			s.layouts.truncate(e, c.Offset)
@@ -236,7 +239,7 @@ func (c *Change) wellFormed() bool {
 	_, known := Verb_name[int32(c.Verb)]
 	named := c.Target.GetPointer() == nil && c.Target.GetName() != ""
 	return known && len(c.Key) == KeyBytes && (named || c.Target.GetPointer().GetGeneration() != 0) &&
-		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) && (c.Past == nil || c.Verb == Verb_VERB_PUT || c.Verb == Verb_VERB_TRUNCATE) &&
+		c.Offset >= 0 && c.Expiry.GetTtl() >= 0 && chunksWellFormed(c.Chunks) && (c.Past == nil || Verb_VERB_PUT <= c.Verb && c.Verb <= Verb_VERB_TRUNCATE) &&
 		(len(c.Chunks) == 0 || c.Verb <= Verb_VERB_OVERWRITE || c.Verb == Verb_VERB_PUT_PART) && c.timesWellFormed() &&
 		(c.Verb != Verb_VERB_PUT_PART || entry.IsUpload(c.Target.Name) && c.Offset <= MaxParts)
 }

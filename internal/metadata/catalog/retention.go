@@ -25,7 +25,7 @@ func (s *Shard) breaksRetention(c *Change, e *entry.Entry, link *entry.Link) boo
 	case Verb_VERB_DELETE:
 		return s.mustKeep(e, link)
 	case Verb_VERB_OVERWRITE:
-		return c.Offset != e.Size
+		return c.Offset != e.Size || c.Past != nil && !e.Attributes.SaysTheSame(c.newAttributes())
 	case Verb_VERB_TRUNCATE:
 		return c.Offset != e.Size || c.Past != nil || c.gapBeforeCut() != 0
 	case Verb_VERB_SET_EXPIRY:

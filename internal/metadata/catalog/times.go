@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"math"
+
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/timeindex"
 )
@@ -76,9 +78,16 @@ func timesCost(index timeindex.Index) int { return len(index) / 256 }
 
 // noLaterThan keeps the times of a file's next appends from falling behind those that it brings along.
 func noLaterThan(index timeindex.Index, latest int64) timeindex.Index {
+	return within(index, math.MinInt64, latest)
+}
+
+func within(index timeindex.Index, earliest, latest int64) timeindex.Index {
 	var b timeindex.Builder
+	clamp := func(second int64) int64 {
+		return min(max(second, timeindex.Second(earliest)), timeindex.Second(latest))
+	}
 	for r := range index.Runs() {
-		r.First, r.Last = min(r.First, timeindex.Second(latest)), min(r.Last, timeindex.Second(latest))
+		r.First, r.Last = clamp(r.First), clamp(r.Last)
 		b.Add(r)
 	}
 	return b.Index()

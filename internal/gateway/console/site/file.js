@@ -34,11 +34,13 @@ function draw() {
 
 function showFacts({ headers, extents, tier, links }) {
   const expires = headers.get('Quarry-Expires-At');
+  const retained = headers.get('Quarry-Retained-Until');
   byId('file-facts').replaceChildren(
     figure('Size', bytes(Number(headers.get('Quarry-Size'))), `version ${headers.get('Quarry-Version')}`),
     figure('Pieces', count(extents.length), `on ${plural(new Set(extents.flatMap((extent) => extent.stores)).size, 'store')}`),
     figure('Tier', tier, plural(links, 'name')),
     figure('Expires', expires ? clock(expires) : 'never', expires ? new Date(expires).toDateString() : ''),
+    ...(retained ? [figure('Retained until', clock(retained), new Date(retained).toDateString())] : []),
   );
   const counts = kinds.map(() => 0);
   for (const extent of extents) counts[kindOf(extent)]++;
