@@ -33,7 +33,21 @@ type contextKey struct{}
 
 // With returns a context for the requests of a Sender.
 func With(ctx context.Context, s Sender) context.Context {
-	return context.WithValue(ctx, contextKey{}, s)
+	return &Context{ctx, s}
+}
+
+// Context is what With returns, for a caller that has the memory for it.
+type Context struct {
+	context.Context
+	Sender Sender
+}
+
+// Value is that of a context.Context.
+func (c *Context) Value(key any) any {
+	if key == (contextKey{}) {
+		return c.Sender
+	}
+	return c.Context.Value(key)
 }
 
 // From returns the Sender of a request. Without one, it is the caller itself.

@@ -6,15 +6,22 @@ import (
 	"os"
 	"syscall"
 	"time"
+
 )
 
 // A connection in a Poller is read by TryRead, and parked when that finds nothing. No goroutine then waits for it.
 // The Poller reports each arrival, so a socket that has been read to its end needs no further system call to be known as empty.
 
+// Waker is the owner of a connection in a Poller.
+type Waker interface {
+	// Wake ends each Park, and must not block.
+	Wake()
+}
+
 // parking is the part of an Inbox that a Poller needs.
 type parking struct {
-	// wake is set while the connection is in a Poller.
-	wake func()
+	// waker is set while the connection is in a Poller.
+	waker Waker
 	// drained is set while the socket is known to be empty, and the Poller will say when it no longer is.
 	drained bool
 	// reported is set if the Poller has reported something since the last look.
@@ -29,14 +36,14 @@ type parking struct {
 }
 
 // MoveTo puts the connection into a Poller, unless it is there. It must not overlap a read or a write.
-// The connection stays until a Read or a Write has to wait. Wake ends each Park, and must not block.
-func (in *Inbox) MoveTo(poller *Poller, wake func()) error {
+// The connection stays until a Read or a Write has to wait.
+func (in *Inbox) MoveTo(poller *Poller, waker Waker) error {
 	if err := in.socket.moveTo(poller, in); err != nil {
 		return err
 	}
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	in.wake = wake
+	in.waker = waker
 	return nil
 }
 
@@ -47,23 +54,29 @@ func (in *Inbox) TryRead(buffer []byte) (int, error) {
 	if in.mu.Unlock(); drained {
 		return 0, os.ErrDeadlineExceeded
 	}
-	count, err := in.conn.read.run(buffer, in.socket.once)
+	var count int
+	var err error
+	if failure := in.socket.once(func(descriptor uintptr) { count, err = in.readInto(descriptor, buffer) }); failure != nil {
+		err = errors.Unwrap(failure)
+	}
 	switch {
+	case err == nil && (count > 0 || len(buffer) == 0):
+		return count, nil
 	case errors.Is(err, syscall.EAGAIN):
 		return 0, os.ErrDeadlineExceeded
-	case count == 0 && err == nil && len(buffer) > 0:
+	case err == nil:
 		return 0, io.EOF
 	}
 	return count, in.conn.describe("read", err)
 }
 
 // TryWrite is for a connection in a Poller. It writes what the kernel takes at once, and leaves errors for Write to find.
-func (in *Inbox) TryWrite(data []byte) int {
-	count, _ := in.conn.write.run(data, in.socket.once)
+func (in *Inbox) TryWrite(data []byte) (count int) {
+	_ = in.socket.once(func(descriptor uintptr) { count, _ = write(descriptor, data) })
 	return count
 }
 
-// Park reports false if TryRead may find something. Otherwise wake will be called once: when
+// Park reports false if TryRead may find something. Otherwise Wake will be called once: when
 // bytes come, when the connection ends or is closed, or at a deadline.
 func (in *Inbox) Park(until time.Time) bool {
 	in.mu.Lock()
@@ -99,17 +112,17 @@ func (in *Inbox) ring() {
 func (in *Inbox) unpark() {
 	if !in.until.IsZero() {
 		in.until = time.Time{}
-		in.wake()
+		in.waker.Wake()
 	}
 }
 
 // notice takes a Poller's report. The socket had nothing new at absentAt, or else the Poller was woken as soon as it had.
 func (in *Inbox) notice(absentAt time.Time, ending bool) {
-	_ = in.socket.once(func(descriptor uintptr) bool { // A socket that has left has no use for it.
+	_ = in.socket.once(func(descriptor uintptr) { // A socket that has left has no use for it.
 		in.mu.Lock()
 		defer in.mu.Unlock()
 		if in.reported, in.ending = true, in.ending || ending; !in.drained {
-			return true
+			return
 		}
 		if absentAt.After(in.lookedAt) {
 			in.lookedAt = absentAt
@@ -119,7 +132,6 @@ func (in *Inbox) notice(absentAt time.Time, ending bool) {
 		}
 		in.waiting = false
 		in.doubt()
-		return true
 	})
 }
 
@@ -135,7 +147,7 @@ func (in *Inbox) doubt() {
 func (in *Inbox) leavePoller() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	if in.wake == nil {
+	if in.waker == nil {
 		return
 	}
 	if now, wokeAt := in.watcher.beat(); in.drained && !wokeAt.After(in.lookedAt) {
@@ -144,5 +156,5 @@ func (in *Inbox) leavePoller() {
 	if in.doubt(); in.alarm != nil {
 		in.alarm.Stop()
 	}
-	in.wake, in.alarmAt = nil, time.Time{}
+	in.waker, in.alarmAt = nil, time.Time{}
 }

@@ -44,8 +44,10 @@ func forEachPace(t *testing.T, test func(p polled)) {
 	}
 }
 
+func (p polled) Wake() { p.woken.Notify() }
+
 func (p polled) move() {
-	if err := p.MoveTo(p.poller, p.woken.Notify); err != nil {
+	if err := p.MoveTo(p.poller, p); err != nil {
 		p.t.Fatal(err)
 	}
 }

@@ -9,10 +9,15 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"fernhill.example/quarry/internal/base/prefetch"
 )
 
 // nap lies between two polls of a crowded Poller.
 const nap = time.Millisecond
+
+// mostEvents are taken from the kernel at once.
+const mostEvents = 512
 
 // Poller tells parked connections that bytes have come (park.go).
 //
@@ -22,11 +27,12 @@ type Poller struct {
 	epoll int
 	// bell is a second epoll, which holds only the first, and lies in Go's poller. It is muted for the naps.
 	bell   *os.File
-	events [512]unix.EpollEvent
+	events [mostEvents]unix.EpollEvent
+	owners [mostEvents]*Inbox
 
 	mu sync.Mutex
 	// inboxes goes by descriptor, and is nil once the Poller is closed.
-	inboxes map[int32]*Inbox
+	inboxes []*Inbox
 }
 
 // StartPoller returns a Poller, which must be closed after all its connections. It asks crowded before each wait.
@@ -40,7 +46,7 @@ func StartPoller(crowded func() bool) (*Poller, error) {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
 	err = errors.Join(unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{}))
-	p := &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), ""), inboxes: map[int32]*Inbox{}}
+	p := &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), ""), inboxes: []*Inbox{}}
 	raw, rawErr := p.bell.SyscallConn()
 	if err = errors.Join(err, rawErr, p.bell.SetReadDeadline(time.Time{})); err != nil { // The last fails unless Go's poller has taken it.
 		return nil, errors.Join(err, p.bell.Close(), unix.Close(epoll))
@@ -83,22 +89,27 @@ func (p *Poller) poll(absentAt time.Time) (polledAt time.Time) {
 		if failure != 0 { // Without a wait, only a signal can cause that.
 			continue
 		}
-		for _, event := range p.events[:count] {
-			// An event for a descriptor's last owner costs its next one only a read.
-			if in := p.inboxOf(event.Fd); in != nil {
-				in.notice(absentAt, event.Events != unix.EPOLLIN)
+		owners := p.ownersOf(p.events[:count])
+		for i, in := range owners {
+			if in != nil { // An event for a descriptor's last owner costs its next one only a read.
+				in.notice(absentAt, p.events[i].Events != unix.EPOLLIN)
 			}
 		}
+		clear(owners)
 		if int(count) < len(p.events) {
 			return polledAt
 		}
 	}
 }
 
-func (p *Poller) inboxOf(descriptor int32) *Inbox {
+func (p *Poller) ownersOf(events []unix.EpollEvent) []*Inbox {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.inboxes[descriptor]
+	for i, event := range events {
+		p.owners[i] = p.inboxes[event.Fd]
+		prefetch.Of(p.owners[i]).Fetch()
+	}
+	return p.owners[:len(events)]
 }
 
 func (p *Poller) add(descriptor int, in *Inbox) error {
@@ -110,7 +121,8 @@ func (p *Poller) add(descriptor int, in *Inbox) error {
 	wanted := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET, Fd: int32(descriptor)}
 	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &wanted)
 	if err == nil {
-		p.inboxes[wanted.Fd] = in
+		p.inboxes = append(p.inboxes, make([]*Inbox, max(descriptor+1-len(p.inboxes), 0))...)
+		p.inboxes[descriptor] = in
 	}
 	return err
 }
@@ -120,6 +132,6 @@ func (p *Poller) remove(descriptor int) {
 	defer p.mu.Unlock()
 	if p.inboxes != nil {
 		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, descriptor, nil) // It was added, so this cannot fail.
-		delete(p.inboxes, int32(descriptor))
+		p.inboxes[descriptor] = nil
 	}
 }

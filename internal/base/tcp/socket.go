@@ -124,7 +124,7 @@ func (s *socket) transfer(step func(uintptr) bool, deadline *time.Time, wait fun
 }
 
 // once takes one step, whatever the deadlines are. It fails unless the socket is in a Poller.
-func (s *socket) once(step func(descriptor uintptr) bool) error {
+func (s *socket) once(step func(descriptor uintptr)) error {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	if s.closed || s.file != nil {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
@@ -11,6 +12,9 @@ import (
 // runBatch sends a batch's bytes to three stores, and only then its commits to the shards. It returns how long the stores took.
 func (s *Stager) runBatch(to *stage, requests []*request, grid time.Duration) (writeTime time.Duration) {
 	count := 0
+	for _, r := range requests {
+		prefetch.Of(r).Fetch()
+	}
 	for _, r := range requests {
 		if r != nil {
 			count += len(r.writes)

@@ -41,7 +41,7 @@ var pressedRecords rpc.BufferPool
 func (s *Stager) press(r *request, key flow.Key) {
 	r.key = key
 	var press *codec.Press
-	var free []byte
+	free := r.spare
 	bucket := ""
 	for _, w := range r.writes {
 		p := &w.record.Payload
@@ -49,7 +49,7 @@ func (s *Stager) press(r *request, key flow.Key) {
 			bucket, press = w.bucket, s.presses.of(owner{key, w.bucket})
 		}
 		if w.bucket != "" && press != nil {
-			if r.pressed == nil {
+			if r.pressed == nil && cap(r.spare) == 0 {
 				r.pressed = pressedRecords.Get(r.bytes)
 				free = (*r.pressed)[:0]
 			}

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/storage/chunks"
 )
@@ -18,6 +19,9 @@ type stage struct {
 
 // place sorts a write by its shard, then by its file, and then by its index in the batch.
 type place uint64
+
+// The memory of a write is fetched lookAhead writes before its turn. For longer bytes than usualStoredBytes, the processor does that itself.
+const lookAhead, usualStoredBytes = 4, 512
 
 const indexBits, fileBits = 24, 24
 
@@ -39,6 +43,10 @@ func (s *stage) store(batch []planned) error {
 	slices.Sort(s.order)
 	for _, p := range s.order {
 		s.records = append(s.records, batch[p.index()].record)
+		prefetch.Of(batch[p.index()].record).Fetch()
+	}
+	for _, r := range s.records {
+		prefetch.OfBytes(r.Stored).Prefix(usualStoredBytes).Fetch()
 	}
 	defer clear(s.records)
 	if err := s.slab.WriteRecords(sender.WithSteps(context.Background(), func() {
@@ -48,7 +56,8 @@ func (s *stage) store(batch []planned) error {
 	}), s.records, chunks.Full); err != nil {
 		return err
 	}
-	for _, w := range batch {
+	for i, w := range batch {
+		batch[min(i+lookAhead, len(batch)-1)].region.Fetch()
 		w.request.dropPressed()
 		w.Stored(w.record.Written())
 	}

@@ -19,6 +19,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -65,6 +66,10 @@ type Plan struct {
 	Appends bool
 	// Memory, if set, is for its chunk. The write may not have used it before.
 	Memory *chunks.Record
+	// Spare is empty. If it has any capacity, the compressed Data go there if they fit.
+	Spare []byte
+	// Region may have the memory that the write's methods touch.
+	Region prefetch.Region
 	// CommandBytes is about the length of its command.
 	CommandBytes int
 }
@@ -177,6 +182,7 @@ type request struct {
 	// key and pressed are set by press, which has zstd stand in for a primer if the writes are ingested.
 	key      flow.Key
 	pressed  *[]byte
+	spare    []byte
 	ingested bool
 	// leastNotice is the earliest notice whose check of the time may stamp these writes, if they leave as notes.
 	// If the gate has held them back, it is that of the batch which stored their bytes.
@@ -191,7 +197,8 @@ type planned struct {
 	request *request
 	shard   uint32
 	// file is a hash of its name.
-	file uint32
+	file   uint32
+	region prefetch.Region
 	payload
 }
 
@@ -207,8 +214,9 @@ func (r *request) plan(writes ...Write) {
 	r.writes = slices.Grow(r.single[:0], len(writes))
 	for _, w := range writes {
 		plan := w.Plan()
-		r.writes = append(r.writes, planned{Write: w, request: r, shard: plan.Shard, file: uint32(xxhash.Sum64String(plan.Name)), payload: payloadOf(plan)})
+		r.writes = append(r.writes, planned{Write: w, request: r, shard: plan.Shard, file: uint32(xxhash.Sum64String(plan.Name)), region: plan.Region, payload: payloadOf(plan)})
 		r.bytes, r.commandBytes = r.bytes+len(plan.Data), r.commandBytes+plan.CommandBytes
+		r.spare = plan.Spare
 	}
 	r.unanswered.Store(int32(len(writes)))
 }

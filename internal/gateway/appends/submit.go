@@ -77,6 +77,9 @@ func (s *Stager) submit(batch []planned, notice meta.Notice) {
 
 // deal gives each write of a log entry its part of the reply.
 func deal(writes []*planned, reply meta.Reply[catalog.Results]) {
+	for _, w := range writes {
+		w.region.Fetch()
+	}
 	results, err := reply.One()
 	if err != nil {
 		for _, w := range writes {

@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -160,7 +161,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, m *batchRoom) {
 			b.ownRequest.sender = sender
 			_, _ = b.finalZeros.Write(a.Data)
 		}
-		b.router, b.request, b.info = s.router, &b.ownRequest, &infos[i]
+		b.router, b.request, b.info, b.region = s.router, &b.ownRequest, &infos[i], prefetch.Of(b)
 		b.body.setSmall(a.Data)
 		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
 			b.term = keylessTerm

@@ -3,9 +3,11 @@ package files
 import (
 	"context"
 	"errors"
+	"io"
 	"strings"
 	"time"
 
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -34,6 +36,16 @@ type Begun struct {
 	target  catalog.Target
 	ticket  appends.Ticket
 	info    catalog.Info
+	// room is for a short body, and behind that for its stored form. It counts as part of the connection's memory.
+	room []byte
+}
+
+// roomBytes is enough for nearly every log record.
+const roomBytes = 4 << 10
+
+// Room returns the memory that a usual body will be written to.
+func (a *Begun) Room() prefetch.Region {
+	return prefetch.OfBytes(a.room).Prefix(roomBytes / 4)
 }
 
 // progress is how far Begin has got.
@@ -66,20 +78,35 @@ func (a *Begun) receive() error {
 	if err := s.shed(a.ctx, r); err != nil {
 		return err
 	}
-	memory, ok := s.receiver.smallMemory.TryAcquire(r.sender.FlowKey(), r.Length)
-	if !ok {
+	memory := s.receiver.smallMemory.Claim(r.sender.FlowKey())
+	if r.Length > roomBytes && !memory.TryGrow(r.Length) {
 		return nil
 	}
 	a.reached, a.target = received, catalog.Target{Name: r.Name}
 	s.open(a.ctx, w, r, &a.target)
-	w.body.memory = buffer{pool: &s.buffers, claim: memory}
-	if err := s.receiver.receiveSmall(a.ctx, r, &w.body); err != nil {
+	w.region, w.body.memory = prefetch.Of(a), buffer{pool: &s.buffers, claim: memory}
+	if err := a.readBody(); err != nil {
 		return err
 	}
 	if err := w.verify(); err != nil {
 		return err
 	}
 	w.identify()
+	return nil
+}
+
+func (a *Begun) readBody() error {
+	r, b := &a.Request, &a.write.body
+	if r.Length > roomBytes {
+		return a.service.receiver.receiveSmall(a.ctx, r, b)
+	} else if a.room == nil {
+		a.room = make([]byte, roomBytes)
+	}
+	if _, err := io.ReadFull(r.Body, a.room[:r.Length]); err != nil {
+		return brokenBody(err)
+	}
+	b.setSmall(a.room[:r.Length])
+	b.spare = a.room[r.Length:r.Length]
 	return nil
 }
 
@@ -107,8 +134,9 @@ func (a *Begun) End() (*catalog.Info, error) {
 		return nil, ErrRetry
 	}
 	a.service.committer.stager.End(&a.ticket)
-	if !w.reply.Uncertain && w.reply.Result.ReadRow(&a.info) {
+	if a.info = (catalog.Info{}); !w.reply.Uncertain && w.reply.Result.ReadRow(&a.info) {
 		w.close(a.ctx, nil)
+		w.reply, w.body.small = appends.Reply{}, nil // An idle connection would keep them alive.
 		return &a.info, nil
 	}
 	result, err := w.take(w.reply)

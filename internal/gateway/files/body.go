@@ -32,6 +32,8 @@ type body struct {
 	// small holds a short body. It is staged when it is committed, and again if its slab is fenced.
 	small  []byte
 	memory buffer
+	// spare is empty, and may have room for the compressed form of small.
+	spare []byte
 	// record is for the first chunk that small is staged in.
 	record     chunks.Record
 	recordUsed bool

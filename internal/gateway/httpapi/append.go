@@ -4,9 +4,9 @@ import (
 	"errors"
 	"net/http"
 	"strings"
-	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -47,9 +47,8 @@ type begunAppend struct {
 	change files.Begun
 	// refusal is set if it has not got as far as the files service.
 	refusal error
+	ended   bool
 }
-
-var spareAppends = sync.Pool{New: func() any { return new(begunAppend) }}
 
 // Takes leaves browsers out, as their bucket's settings may have to be fetched.
 func (*handler) Takes(r *http.Request) bool {
@@ -61,7 +60,11 @@ func (h *handler) NoteBacklog(requests int, waited time.Duration) {
 }
 
 func (h *handler) Begin(w http.ResponseWriter, r *http.Request, ready func()) httpserver.Begun {
-	a := spareAppends.Get().(*begunAppend)
+	a, reused := httpserver.LastBegun(w).(*begunAppend)
+	if !reused {
+		a = new(begunAppend)
+	}
+	a.refusal, a.ended, a.change.Request = nil, false, files.Request{}
 	a.exchange = h.newExchange(w, r)
 	if token, given := a.token(); given {
 		a.caller = h.Keys.KnownToken(token)
@@ -93,9 +96,15 @@ func (a *begunAppend) End() bool {
 		err = a.showChange(&a.change.Request, info, err)
 	}
 	a.conclude("append", err)
-	*a = begunAppend{}
-	spareAppends.Put(a)
+	a.ended = true
 	return true
+}
+
+func (a *begunAppend) ListMemory(to *prefetch.List) {
+	to.Add(prefetch.Of(a))
+	if a.ended {
+		to.Add(a.change.Room())
+	}
 }
 
 // Retry leaves its memory to the collector, as a command that was given up may outlive its request.

@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -25,7 +26,13 @@ type Begun interface {
 	End() bool
 	// Retry does the rest, and may block as any handler does.
 	Retry()
+	// ListMemory adds what End will touch, or after that what the next Begin will. It may be called while the request is under way.
+	ListMemory(*prefetch.List)
 }
+
+// LastBegun returns to Begin what it has returned for the connection's last request, if End has ended that, and otherwise nil.
+// Its memory is the cheapest for the next, since the loop has fetched it.
+func LastBegun(w http.ResponseWriter) Begun { return w.(*answer).session.async.begun }
 
 // InFrontOf returns a wrapper that is an AsyncHandler if the handler inside it is. The requests which that takes go around the wrapper.
 func InFrontOf(inner, wrapper http.Handler) http.Handler {
@@ -69,6 +76,7 @@ func (s *session) begin() step {
 	a.missing.Store(2)
 	a.begun, s.next = s.server.async.Begin(&s.answer, s.enterHandler(), a.ready), (*session).end
 	if inLoop {
+		s.listNeeded()
 		s.server.loop.begun.Add(1)
 	}
 	if s.countDown(); inLoop {
@@ -95,7 +103,6 @@ func (s *session) end() step {
 	if !s.async.begun.End() {
 		return s.blocking((*session).retry)
 	}
-	s.async.begun = nil
 	return (*session).answered
 }
 

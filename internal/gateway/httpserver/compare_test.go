@@ -17,6 +17,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -81,6 +82,8 @@ func (asyncWitness) Takes(r *http.Request) bool {
 	return r.URL.Path != "/watch" && r.Method != http.MethodOptions
 }
 func (asyncWitness) NoteBacklog(int, time.Duration) {}
+
+func (asyncWitness) ListMemory(*prefetch.List) {}
 
 func (a asyncWitness) Retry() { a.ServeHTTP(a.w, a.r) }
 

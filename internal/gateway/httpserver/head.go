@@ -39,7 +39,7 @@ func (s *session) readHead() step {
 	}
 	var r *http.Request
 	var err error
-	if s.plain = readPlain(s.in); s.plain != nil {
+	if s.readPlain() {
 		r = s.takePlain()
 	} else {
 		r, err = s.parseHead()
@@ -48,6 +48,11 @@ func (s *session) readHead() step {
 		s.conn.holding.idle.Add(int64(waited))
 	}
 	return s.open(r, err)
+}
+
+func (s *session) readPlain() (isPlain bool) {
+	s.plain, s.sparePlain = readPlain(s.in, s.sparePlain), nil
+	return s.plain != nil
 }
 
 func (s *session) takePlain() *http.Request {

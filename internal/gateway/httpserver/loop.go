@@ -1,12 +1,14 @@
 package httpserver
 
 import (
+	"cmp"
 	"errors"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/tcp"
 )
@@ -27,6 +29,8 @@ const (
 	mostOthers = 4
 	// A body of up to mostGatheredBytes is gathered in the loop, if it comes within gatherTime. That memory is part of connBytes.
 	mostGatheredBytes, gatherTime = 17 << 10, 100 * time.Millisecond
+	// usualRequestBytes of a connection's buffer are fetched ahead of a read.
+	usualRequestBytes = 1 << 10
 )
 
 // loop is the event loop of one port.
@@ -93,6 +97,13 @@ func (l *loop) work() {
 	var turn [turnSessions]*session
 	for taken := l.take(turn[:0]); len(taken) > 0; taken = l.take(turn[:0]) {
 		for _, s := range taken {
+			prefetch.Of(&s.needed).Fetch()
+		}
+		taken[0].needed.Fetch()
+		for i, s := range taken {
+			if i+1 < len(taken) {
+				taken[i+1].needed.Fetch()
+			}
 			s.run(s.next)
 		}
 		if len(taken) == turnSessions {
@@ -120,10 +131,13 @@ func (l *loop) take(turn []*session) []*session {
 // joinLoop lies between two requests, and reports whether the session is in the loop.
 func (s *session) joinLoop() bool {
 	if !s.conn.inLoop && s.suitsLoop() {
-		s.conn.inLoop = s.conn.age.inbox.MoveTo(s.server.loop.poller, s.wake) == nil // That needs a spare descriptor.
+		s.conn.inLoop = s.conn.age.inbox.MoveTo(s.server.loop.poller, s) == nil // That needs a spare descriptor.
 	}
 	return s.conn.inLoop
 }
+
+// Wake ends a park.
+func (s *session) Wake() { s.server.loop.add(&s.server.loop.arrived, s) }
 
 // suitsLoop spares the move to a connection that may have been made for one request, and keeps one out whose answers may be held back.
 func (s *session) suitsLoop() bool {
@@ -150,10 +164,22 @@ func (s *session) park(failure error, again, otherwise step) step {
 	if !errors.Is(failure, os.ErrDeadlineExceeded) || len(c.unsent) > 0 || c.readOverdue() {
 		return s.blocking(otherwise)
 	}
+	s.listNeeded()
+	s.needed.Add(s.inBuffer)
 	if s.next = again; c.age.inbox.Park(c.readBy) {
 		return nil
 	}
 	return again
+}
+
+// listNeeded precedes a wait in the loop, while all is at hand.
+func (s *session) listNeeded() {
+	c := s.conn
+	s.needed = prefetch.List{}
+	s.needed.Add(prefetch.Of(c.memory), prefetch.Of(c.age.inbox), prefetch.Of(c.slot), cmp.Or(s.plain, s.sparePlain).region())
+	if s.async.begun != nil {
+		s.async.begun.ListMemory(&s.needed)
+	}
 }
 
 // tryHead is readHead in the loop, for a plain head that has come whole.
@@ -161,7 +187,7 @@ func (s *session) tryHead() step {
 	if _, err := s.in.Peek(1); err != nil {
 		return s.park(err, (*session).tryHead, (*session).readHead)
 	}
-	if s.plain = readPlain(s.in); s.plain == nil {
+	if !s.readPlain() {
 		return s.blocking((*session).readHead)
 	}
 	s.conn.age.begin()

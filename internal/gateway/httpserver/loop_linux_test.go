@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -87,6 +88,8 @@ type ledgerEntry struct {
 	w http.ResponseWriter
 	r *http.Request
 }
+
+func (ledgerEntry) ListMemory(*prefetch.List) {}
 
 func (e ledgerEntry) End() (ended bool) {
 	if ended = BodyArrived(e.r) && e.r.URL.Path != "/retry"; ended {

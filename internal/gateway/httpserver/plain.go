@@ -9,9 +9,11 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"unsafe"
 
 	"golang.org/x/net/http/httpguts"
 
+	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/rpc"
 )
 
@@ -35,14 +37,18 @@ type plainRequest struct {
 
 var plainRequests = sync.Pool{New: func() any { return &plainRequest{header: http.Header{}} }}
 
-// readPlain takes a head from the buffer if it is plain. Otherwise it takes nothing, and returns nil.
-func readPlain(in *bufio.Reader) *plainRequest {
+// readPlain takes a head from the buffer if it is plain. Otherwise it takes nothing, and returns nil. The spare memory may be nil.
+func readPlain(in *bufio.Reader, spare *plainRequest) *plainRequest {
 	buffered, _ := in.Peek(in.Buffered()) // That reads nothing, and cannot fail.
 	end := bytes.Index(buffered, []byte("\r\n\r\n"))
 	if end < 0 {
 		return nil
 	}
-	p := plainRequests.Get().(*plainRequest)
+	p := spare
+	if p == nil {
+		p = plainRequests.Get().(*plainRequest)
+	}
+	clear(p.header)
 	if first, fields, _ := strings.Cut(string(buffered[:end]), "\r\n"); !p.parseFirstLine(first) || !p.parseFields(fields) {
 		p.recycle()
 		return nil
@@ -120,15 +126,25 @@ func trimBlanks(text string) string {
 	return text
 }
 
+// region may be called on nil. It leaves out the values that few heads have.
+func (p *plainRequest) region() prefetch.Region {
+	return prefetch.Of(p).Prefix(int(unsafe.Offsetof(p.values) + 4*unsafe.Sizeof("")))
+}
+
+// dropBody follows the request's end.
+func (p *plainRequest) dropBody() {
+	if p.body.room != nil {
+		gatheredBodies.Put(p.body.room)
+	}
+	p.body = sizedBody{}
+}
+
 // recycle may be called on nil.
 func (p *plainRequest) recycle() {
 	if p == nil {
 		return
 	}
-	if p.body.room != nil {
-		gatheredBodies.Put(p.body.room)
-	}
-	if p.body = (sizedBody{}); len(p.header) <= mostPlainFields { // A handler may have added some.
+	if p.dropBody(); len(p.header) <= mostPlainFields { // A handler may have added some.
 		clear(p.header)
 		plainRequests.Put(p)
 	}

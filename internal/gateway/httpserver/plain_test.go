@@ -26,7 +26,7 @@ func meaning(r *http.Request, in io.Reader) string {
 }
 
 func TestAnAppendIsPlain(t *testing.T) {
-	if readPlain(buffered(plainAppend)) == nil {
+	if readPlain(buffered(plainAppend), nil) == nil {
 		t.Fatal("it was left to net/http")
 	}
 }
@@ -45,7 +45,7 @@ func FuzzAPlainHeadMeansWhatItDoesToNetHTTP(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, sent string) {
 		in := buffered(sent)
-		plain := readPlain(in)
+		plain := readPlain(in, nil)
 		if plain == nil {
 			if rest, _ := io.ReadAll(in); string(rest) != sent {
 				t.Fatalf("of %q, only %q was left to net/http", sent, rest)
