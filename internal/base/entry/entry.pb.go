@@ -2512,7 +2512,9 @@ type RuleSet struct {
 	// not make up for them, as a rule that was long for a moment has kept the files of that moment.
 	Unannounced []*RuleChange `protobuf:"bytes,4,rep,name=unannounced,proto3" json:"unannounced,omitempty"`
 	// Sorted by bucket.
-	Settings      []*BucketSettings `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty"`
+	Settings []*BucketSettings `protobuf:"bytes,10,rep,name=settings,proto3" json:"settings,omitempty"`
+	// Present while the cluster keeps an audit trail. It needs protocol.AuditTrail.
+	Audit         *AuditTrail `protobuf:"bytes,1570,opt,name=audit,proto3" json:"audit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2582,6 +2584,67 @@ func (x *RuleSet) GetSettings() []*BucketSettings {
 	return nil
 }
 
+func (x *RuleSet) GetAudit() *AuditTrail {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+// AuditTrail says where changes are recorded.
+type AuditTrail struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Bucket string                 `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The revision that chose the bucket. A change names it to show that it has a line there.
+	Since         uint64 `protobuf:"varint,2,opt,name=since,proto3" json:"since,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AuditTrail) Reset() {
+	*x = AuditTrail{}
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AuditTrail) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AuditTrail) ProtoMessage() {}
+
+func (x *AuditTrail) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AuditTrail.ProtoReflect.Descriptor instead.
+func (*AuditTrail) Descriptor() ([]byte, []int) {
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *AuditTrail) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *AuditTrail) GetSince() uint64 {
+	if x != nil {
+		return x.Since
+	}
+	return 0
+}
+
 // RuleChange is what one revision made of the lifetimes in a bucket.
 type RuleChange struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -2601,7 +2664,7 @@ type RuleChange struct {
 
 func (x *RuleChange) Reset() {
 	*x = RuleChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2613,7 +2676,7 @@ func (x *RuleChange) String() string {
 func (*RuleChange) ProtoMessage() {}
 
 func (x *RuleChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[23]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2626,7 +2689,7 @@ func (x *RuleChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RuleChange.ProtoReflect.Descriptor instead.
 func (*RuleChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RuleChange) GetRevision() uint64 {
@@ -2697,7 +2760,7 @@ type LifetimeChange struct {
 
 func (x *LifetimeChange) Reset() {
 	*x = LifetimeChange{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2709,7 +2772,7 @@ func (x *LifetimeChange) String() string {
 func (*LifetimeChange) ProtoMessage() {}
 
 func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[24]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2722,7 +2785,7 @@ func (x *LifetimeChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LifetimeChange.ProtoReflect.Descriptor instead.
 func (*LifetimeChange) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *LifetimeChange) GetPrefix() string {
@@ -2827,7 +2890,7 @@ type Past struct {
 
 func (x *Past) Reset() {
 	*x = Past{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2839,7 +2902,7 @@ func (x *Past) String() string {
 func (*Past) ProtoMessage() {}
 
 func (x *Past) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[25]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2852,7 +2915,7 @@ func (x *Past) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Past.ProtoReflect.Descriptor instead.
 func (*Past) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Past) GetCreatedAt() int64 {
@@ -2983,7 +3046,7 @@ type Description struct {
 
 func (x *Description) Reset() {
 	*x = Description{}
-	mi := &file_internal_base_entry_entry_proto_msgTypes[26]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2995,7 +3058,7 @@ func (x *Description) String() string {
 func (*Description) ProtoMessage() {}
 
 func (x *Description) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_entry_entry_proto_msgTypes[26]
+	mi := &file_internal_base_entry_entry_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3008,7 +3071,7 @@ func (x *Description) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Description.ProtoReflect.Descriptor instead.
 func (*Description) Descriptor() ([]byte, []int) {
-	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_entry_entry_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Description) GetNames() []string {
@@ -3286,14 +3349,19 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0fmax_age_seconds\x18\x06 \x01(\rH\x00R\rmaxAgeSeconds\x88\x01\x01B\x12\n" +
 	"\x10_max_age_seconds\"\x1d\n" +
 	"\x05Texts\x12\x14\n" +
-	"\x05items\x18\x01 \x03(\tR\x05items\"\xe1\x01\n" +
+	"\x05items\x18\x01 \x03(\tR\x05items\"\x92\x02\n" +
 	"\aRuleSet\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12(\n" +
 	"\x05rules\x18\x02 \x03(\v2\x12.quarry.entry.RuleR\x05rules\x12\x1a\n" +
 	"\bfollowed\x18\x03 \x01(\bR\bfollowed\x12:\n" +
 	"\vunannounced\x18\x04 \x03(\v2\x18.quarry.entry.RuleChangeR\vunannounced\x128\n" +
 	"\bsettings\x18\n" +
-	" \x03(\v2\x1c.quarry.entry.BucketSettingsR\bsettings\"\xbc\x01\n" +
+	" \x03(\v2\x1c.quarry.entry.BucketSettingsR\bsettings\x12/\n" +
+	"\x05audit\x18\xa2\f \x01(\v2\x18.quarry.entry.AuditTrailR\x05audit\":\n" +
+	"\n" +
+	"AuditTrail\x12\x16\n" +
+	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x14\n" +
+	"\x05since\x18\x02 \x01(\x04R\x05since\"\xbc\x01\n" +
 	"\n" +
 	"RuleChange\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x16\n" +
@@ -3377,7 +3445,7 @@ func file_internal_base_entry_entry_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_entry_entry_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_base_entry_entry_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_base_entry_entry_proto_goTypes = []any{
 	(Code)(0),                 // 0: quarry.entry.Code
 	(Anchor)(0),               // 1: quarry.entry.Anchor
@@ -3407,10 +3475,11 @@ var file_internal_base_entry_entry_proto_goTypes = []any{
 	(*CorsRule)(nil),          // 25: quarry.entry.CorsRule
 	(*Texts)(nil),             // 26: quarry.entry.Texts
 	(*RuleSet)(nil),           // 27: quarry.entry.RuleSet
-	(*RuleChange)(nil),        // 28: quarry.entry.RuleChange
-	(*LifetimeChange)(nil),    // 29: quarry.entry.LifetimeChange
-	(*Past)(nil),              // 30: quarry.entry.Past
-	(*Description)(nil),       // 31: quarry.entry.Description
+	(*AuditTrail)(nil),        // 28: quarry.entry.AuditTrail
+	(*RuleChange)(nil),        // 29: quarry.entry.RuleChange
+	(*LifetimeChange)(nil),    // 30: quarry.entry.LifetimeChange
+	(*Past)(nil),              // 31: quarry.entry.Past
+	(*Description)(nil),       // 32: quarry.entry.Description
 }
 var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	0,  // 0: quarry.entry.Chunk.code:type_name -> quarry.entry.Code
@@ -3447,20 +3516,21 @@ var file_internal_base_entry_entry_proto_depIdxs = []int32{
 	24, // 31: quarry.entry.BucketSettings.public_access_block:type_name -> quarry.entry.PublicAccessBlock
 	13, // 32: quarry.entry.BucketSettings.s3_documents:type_name -> quarry.entry.Field
 	22, // 33: quarry.entry.RuleSet.rules:type_name -> quarry.entry.Rule
-	28, // 34: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
+	29, // 34: quarry.entry.RuleSet.unannounced:type_name -> quarry.entry.RuleChange
 	23, // 35: quarry.entry.RuleSet.settings:type_name -> quarry.entry.BucketSettings
-	22, // 36: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
-	10, // 37: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
-	10, // 38: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
-	30, // 39: quarry.entry.Description.past:type_name -> quarry.entry.Past
-	10, // 40: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
-	3,  // 41: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
-	15, // 42: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	28, // 36: quarry.entry.RuleSet.audit:type_name -> quarry.entry.AuditTrail
+	22, // 37: quarry.entry.RuleChange.rules:type_name -> quarry.entry.Rule
+	10, // 38: quarry.entry.LifetimeChange.before:type_name -> quarry.entry.Expiry
+	10, // 39: quarry.entry.LifetimeChange.after:type_name -> quarry.entry.Expiry
+	31, // 40: quarry.entry.Description.past:type_name -> quarry.entry.Past
+	10, // 41: quarry.entry.Description.expiry:type_name -> quarry.entry.Expiry
+	3,  // 42: quarry.entry.Description.tier:type_name -> quarry.entry.Tier
+	15, // 43: quarry.entry.Description.attributes:type_name -> quarry.entry.Attributes
+	44, // [44:44] is the sub-list for method output_type
+	44, // [44:44] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_entry_entry_proto_init() }
@@ -3479,7 +3549,7 @@ func file_internal_base_entry_entry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_entry_entry_proto_rawDesc), len(file_internal_base_entry_entry_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

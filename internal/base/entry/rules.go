@@ -38,7 +38,7 @@ func ETagOfRules(rules []*Rule) string {
 // With returns the next revision, in which a bucket has these rules.
 func (s *RuleSet) With(bucket string, rules []*Rule) *RuleSet {
 	from, to := s.span(bucket)
-	return &RuleSet{Revision: s.GetRevision() + 1, Rules: slices.Concat(s.GetRules()[:from], rules, s.GetRules()[to:]), Settings: s.GetSettings()}
+	return &RuleSet{Revision: s.GetRevision() + 1, Rules: slices.Concat(s.GetRules()[:from], rules, s.GetRules()[to:]), Settings: s.GetSettings(), Audit: s.GetAudit()}
 }
 
 // DefaultExpiry is the expiry of a file that is made under a name and asks for none.

@@ -52,6 +52,9 @@ const (
 	// KeptRefusals has a 412 bind every attempt with the same idempotency key and conditions.
 	KeptRefusals = LiveArchive
 
+	// AuditTrail lets a cluster refuse the changes that have no line in its audit trail.
+	AuditTrail = LiveArchive
+
 	// GuardedMoves refuses an S3 delete by a key that was served an earlier version of the file.
 	GuardedMoves = LiveArchive
 

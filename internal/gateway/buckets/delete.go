@@ -111,6 +111,9 @@ func (s *Service) prepareDelete(ctx context.Context, bucket string) (*roster.Del
 // checkMayDelete keeps a bucket's own admin from getting rid of its quota by making it anew.
 func (s *Service) checkMayDelete(ctx context.Context, bucket string) error {
 	_, settings, err := s.Describe(ctx, bucket)
+	if err == nil && s.CachedRules().GetAudit().GetBucket() == bucket {
+		return fmt.Errorf(`%w: it has the audit trail, which "quarry audit --off" ends`, ErrNotEmpty)
+	}
 	if err == nil && settings.GetQuotaBytes() > 0 && keyring.From(ctx).Scoped() {
 		return fmt.Errorf("%w: only an admin of all buckets may delete a bucket that has a quota", keyring.ErrForbidden)
 	}

@@ -87,6 +87,8 @@ func refusal(result *catalog.Result) error {
 		return errOtherBucket
 	case catalog.Outcome_OUTCOME_LEAVES_TRASH:
 		return errLeavesTrash
+	case catalog.Outcome_OUTCOME_IN_TRAIL:
+		return errInTrail
 	case catalog.Outcome_OUTCOME_TOO_LARGE:
 		return fmt.Errorf("%w: a file has at most %d bytes", ErrTooLarge, entry.MaxSize)
 	case catalog.Outcome_OUTCOME_TOO_MANY_LINKS:

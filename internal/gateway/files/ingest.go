@@ -39,6 +39,8 @@ type Ingest struct {
 	next uint64
 	// gate, if set, holds back the commits of appends.
 	gate appends.Gate
+	// ofTrail marks the lines of the audit trail.
+	ofTrail bool
 }
 
 func (i *Ingest) rulesBelow() uint64 {

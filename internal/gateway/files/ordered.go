@@ -86,6 +86,9 @@ func (c *committer) commitInOrder(ctx context.Context, group *orderedAppends) {
 		} else {
 			err = c.redirect(ctx, &group.route, group.redirect)
 		}
+		if group.redirect.Outcome == catalog.Outcome_OUTCOME_UNAUDITED && err == nil {
+			err = group.announce(ctx)
+		}
 		if err == nil {
 			err = c.meta.CheckUp(c.shardOf(group.route.target))
 		}

@@ -99,7 +99,7 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 		next = r.target.CloneVT()
 	case catalog.Outcome_OUTCOME_RULES_UNCONFIRMED:
 		return ro.meta.ConfirmRules(ctx, result.UnconfirmedShard, result.Time)
-	case catalog.Outcome_OUTCOME_BUSY, catalog.Outcome_OUTCOME_TIMES_WANTED:
+	case catalog.Outcome_OUTCOME_BUSY, catalog.Outcome_OUTCOME_TIMES_WANTED, catalog.Outcome_OUTCOME_UNAUDITED:
 		return nil
 	case catalog.Outcome_OUTCOME_EDIT_PENDING:
 		return ro.meta.FinishEdit(ctx, result.Editing, r.deadline)
@@ -119,7 +119,7 @@ func isRedirect(outcome catalog.Outcome) bool {
 	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS,
 		catalog.Outcome_OUTCOME_BLOCKED, catalog.Outcome_OUTCOME_ABORTED, catalog.Outcome_OUTCOME_FENCED, catalog.Outcome_OUTCOME_NO_LEASE,
 		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_STALE_RULES, catalog.Outcome_OUTCOME_BUSY,
-		catalog.Outcome_OUTCOME_EDIT_PENDING, catalog.Outcome_OUTCOME_RULES_UNCONFIRMED:
+		catalog.Outcome_OUTCOME_EDIT_PENDING, catalog.Outcome_OUTCOME_RULES_UNCONFIRMED, catalog.Outcome_OUTCOME_UNAUDITED:
 		return true
 	default:
 		return false

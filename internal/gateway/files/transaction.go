@@ -40,7 +40,7 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	decide := &catalog.Decide{Transaction: t.Id, MayReplace: t.MayReplace(), Displaced: locked.Pointer.GetGeneration(), Assembly: w.request.assembly}
 	decide.FollowsRules, decide.DatesFile, decide.StandsIn = true, true, w.route.lost != nil
 	decide.Restores, decide.Ruling = w.request.Past != nil, len(w.request.Past.GetRulingNames()) > 0
-	decide.NamedAt = w.request.Past.GetLastNamedAt()
+	decide.NamedAt, decide.AuditedSince = w.request.Past.GetLastNamedAt(), w.auditedSince
 	decide.Rules, decide.RulesCheck = w.knownRules()
 	var replaced *catalog.Info
 	if held.Pointer = locked.Pointer; held.Pointer != nil {

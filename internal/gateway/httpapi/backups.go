@@ -37,6 +37,6 @@ func (x *exchange) forgetBackup() error {
 	} else if !known {
 		return problem.New(http.StatusNotFound, "not_found", "the status has no backup with the id %.80q", x.name)
 	}
-	x.w.WriteHeader(http.StatusNoContent)
+	x.answerNoContent()
 	return nil
 }

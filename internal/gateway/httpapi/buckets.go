@@ -162,6 +162,7 @@ func (x *exchange) putBucket() error {
 	if err := x.readJSON(&settings, maxBucketBytes); err != nil {
 		return err
 	}
+	x.audit.Describe(settings)
 	key, _ := x.header(keyHeader)
 	call := buckets.Call{Bucket: x.name, IdempotencyKey: key, Match: httpheader.ParseTags(x.fields["If-Match"])}
 	err := x.checkQuotaRight(&settings.settingsJSON)

@@ -14,6 +14,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/audit"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/cors"
 	"fernhill.example/quarry/internal/gateway/digest"
@@ -37,6 +38,7 @@ type Config struct {
 	Inspector inspect.Inspector
 	Members   members.Operator
 	Keys      *keyring.Ring
+	Trail     *audit.Trail
 	Metrics   metrics.API
 	Logger    *slog.Logger
 }
@@ -76,6 +78,10 @@ type exchange struct {
 	answering bool
 	// fromShipper is set on the routes for log shippers, which authenticate and fail in their own ways.
 	fromShipper bool
+	// noContent is set once it has been answered with 204.
+	noContent bool
+	// audit is nil unless the request may need lines in the audit trail.
+	audit *audit.Request
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -94,6 +100,7 @@ func (x *exchange) conclude(operation string, err error) {
 	if err != nil {
 		status = x.fail(err)
 	}
+	x.finishAudit(operation, status, err)
 	if err != nil && x.answering {
 		x.Metrics.Served(httpserver.Connection(x.r), operation, status, time.Since(x.began))
 		panic(http.ErrAbortHandler) // A short body must never look like a whole one.
@@ -122,6 +129,9 @@ func (x *exchange) serve() (operation string, err error) {
 	if route == nil {
 		return "", err
 	} else if err != nil {
+		return route.name, err
+	}
+	if err := x.beginAudit(route); err != nil {
 		return route.name, err
 	}
 	return route.name, route.serve(x)
@@ -157,7 +167,7 @@ func (x *exchange) accept() (route *route, err error) {
 }
 
 // operatorPaths begin the requests by which an operator finds out what is wrong, and repairs it.
-var operatorPaths = []string{"/v1/status", "/v1/keys", "/v1/nodes", "/v1/replicas", "/v1/zones", "/v1/repack/"}
+var operatorPaths = []string{"/v1/status", "/v1/keys", "/v1/nodes", "/v1/replicas", "/v1/zones", "/v1/repack/", "/v1/audit"}
 
 // admit counts an allowed request against its key's share. The operator has room beyond that.
 func (x *exchange) admit() error {

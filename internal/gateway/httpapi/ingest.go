@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -96,6 +97,11 @@ func (x *exchange) ingest(protocol *ingest.Protocol) error {
 		report, err := ingest.Store(x.ctx, x.Files, request)
 		if err != nil {
 			return err
+		}
+		for _, rejected := range report.Rejected {
+			if errors.Is(rejected.Reason, keyring.ErrForbidden) {
+				x.settleAudit("ingest", x.name, rejected.Reason)
+			}
 		}
 		x.Metrics.Ingested(report.Stored(), len(report.Rejected))
 		x.Metrics.Batched(report.Appends)

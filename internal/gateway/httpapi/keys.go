@@ -54,6 +54,7 @@ func (x *exchange) createKey() error {
 	if err != nil {
 		return err
 	}
+	x.audit.Describe(listKey(record))
 	x.Logger.Info("a key was made", "id", record.Id, "name", record.Name, "right", right, "buckets", record.Buckets, "prefix", record.Prefix, "expires_at", record.ExpiresAt)
 	x.w.Header().Set("Cache-Control", "no-store")
 	return x.answerJSON(http.StatusOK, struct {
@@ -81,6 +82,6 @@ func (x *exchange) revokeKey() error {
 		return err
 	}
 	x.Logger.Info("a key was revoked", "id", x.name)
-	x.w.WriteHeader(http.StatusNoContent)
+	x.answerNoContent()
 	return nil
 }

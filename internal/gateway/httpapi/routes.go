@@ -50,6 +50,7 @@ var routes = map[string][]route{
 		{"head", "HEAD", "", []string{"since", "until"}, readsTheFile, (*exchange).headPeriod},
 		{"follow", "GET", "follow", []string{"since"}, readsTheFile, whileAwaited((*exchange).follow)},
 		{"follow", "GET", "follow", []string{"from"}, readsTheFile, whileAwaited((*exchange).follow)},
+		{"verify_audit", "GET", "verify-audit", nil, needs(keyring.Read), whileAwaited((*exchange).verifyAudit)},
 		{"layout", "GET", "layout", nil, needs(keyring.Read), (*exchange).layout},
 		{"list", "GET", "list", []string{"prefix", "delimiter", "after", "limit"}, needsWithin(keyring.Read), (*exchange).list},
 		{"list", "GET", "list", []string{"prefix", "file"}, needsWithin(keyring.Read), (*exchange).listByID},
@@ -97,6 +98,11 @@ var routes = map[string][]route{
 	"/v1/recover": {
 		{"recover", "POST", "accept-loss", []string{"confirm-removal", "deny-removal"}, runsTheCluster, (*exchange).acceptLoss},
 		{"lost_names", "POST", "lost-names", nil, runsTheCluster, whileAwaited((*exchange).linkLostNames)},
+	},
+	"/v1/audit": {
+		{"get_audit", "GET", "", nil, runsTheCluster, (*exchange).getAudit},
+		{"start_audit", "PUT", "", nil, runsTheCluster, once((*exchange).startAudit)},
+		{"stop_audit", "DELETE", "", nil, runsTheCluster, once((*exchange).stopAudit)},
 	},
 	"/v1/keys": {
 		{"create_key", "POST", "", nil, runsTheCluster, (*exchange).createKey},

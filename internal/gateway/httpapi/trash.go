@@ -93,7 +93,7 @@ func (x *exchange) purge() error {
 		err = x.Files.Purge(x.ctx, call)
 	}
 	if err == nil {
-		x.w.WriteHeader(http.StatusNoContent)
+		x.answerNoContent()
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package httpapi
 
 import (
-	"net/http"
 	"slices"
 	"strings"
 
@@ -45,7 +44,7 @@ func (x *exchange) showChange(request *files.Request, info *catalog.Info, err er
 	}
 	switch request.Verb {
 	case catalog.Verb_VERB_DELETE:
-		x.w.WriteHeader(http.StatusNoContent)
+		x.answerNoContent()
 		return nil
 	case catalog.Verb_VERB_APPEND:
 		httpserver.Fields{To: x.w}.AddNumber("Quarry-Offset", uint64(info.Offset))
@@ -126,6 +125,7 @@ func (x *exchange) setExpiry() error {
 	if expiry == nil {
 		return invalid("?expiry needs Quarry-TTL or Quarry-Expires-At")
 	}
+	x.audit.Describe(describeExpiry(expiry))
 	return x.change(&files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Expiry: expiry})
 }
 

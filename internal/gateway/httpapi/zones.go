@@ -18,6 +18,7 @@ func (x *exchange) setZones() error {
 	if len(body.Zones) == 0 || slices.ContainsFunc(slices.Collect(maps.Values(body.Zones)), func(racks []string) bool { return len(racks) == 0 }) {
 		return invalid(`the body must list one rack or more for each zone, as in {"zones": {"a": ["rack-1", "rack-2"]}}`)
 	}
+	x.audit.Describe(body)
 	return x.Members.SetZones(x.ctx, body.Zones)
 }
 

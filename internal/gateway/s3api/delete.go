@@ -85,6 +85,7 @@ func (x *exchange) deleteMany() error {
 			if errs[i] = cmp.Or(object.Unknown.refuse(), checkETag(object.ETag), checkVersion(object.VersionId)); errs[i] == nil {
 				errs[i] = x.remove(object.Key, &catalog.Conditions{Match: httpheader.ParseTags(object.ETag), Size: object.Size})
 			}
+			x.settleAudit(object.Key, errs[i])
 			return nil
 		})
 	}

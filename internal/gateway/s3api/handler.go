@@ -18,6 +18,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/audit"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/cors"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -41,6 +42,7 @@ type Config struct {
 	Files   *files.Service
 	Buckets *buckets.Service
 	Keys    *keyring.Ring
+	Trail   *audit.Trail
 	Hosts   Hosts
 	Metrics metrics.API
 	Logger  *slog.Logger
@@ -86,6 +88,8 @@ type exchange struct {
 	status int
 	// pauses is how many have passed in keepAlive.
 	pauses int
+	// audit is nil unless the request may need lines in the audit trail.
+	audit *audit.Request
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -108,6 +112,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case x.status == 0:
 		x.answer(http.StatusOK)
 	}
+	x.finishAudit(operation, err)
 	if errors.Is(err, files.ErrOverloaded) {
 		x.status = http.StatusTooManyRequests // What it is counted as, though S3 spells it 503.
 	}
@@ -156,6 +161,9 @@ func (x *exchange) serve() (operation string, err error) {
 		return route.name, err
 	}
 	x.nameWrites(route)
+	if err := x.beginAudit(route); err != nil {
+		return route.name, err
+	}
 	defer x.document.Release()
 	return route.name, route.serve(x)
 }

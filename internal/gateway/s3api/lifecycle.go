@@ -231,6 +231,7 @@ func (x *exchange) putLifecycle() error {
 	if err := x.checkOverlaps(rules); err != nil {
 		return err
 	}
+	x.audit.Describe(map[string]any{"lifecycle": documentChange(buckets.LifecycleDocument, document).Value})
 	var wording any
 	if !reflect.DeepEqual(document, lifecycleOf(rules, lifecycle{})) {
 		wording = document

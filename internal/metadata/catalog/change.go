@@ -73,6 +73,9 @@ func (s *Shard) judge(c *Change) *Result {
 		}
 		return refused
 	}
+	if refused := s.checkTrail(c, link); refused != nil {
+		return refused
+	}
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {
 		return s.transactions.begin(c, e, link).despite(superseded)
 	}
@@ -278,7 +281,7 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_EXPIRY_IN_PAST
 	case start > entry.MaxSize-totalLength(c.Chunks):
 		return Outcome_OUTCOME_TOO_LARGE
-	case !c.Imports && s.changeExceedsQuota(c, e, link):
+	case !c.Imports && !c.writesTrail() && s.changeExceedsQuota(c, e, link):
 		return Outcome_OUTCOME_QUOTA_EXCEEDED
 	case !s.leases.admits(c.Writer, c.Chunks):
 		return Outcome_OUTCOME_FENCED

@@ -162,6 +162,10 @@ const (
 	Outcome_OUTCOME_OTHER_BUCKET Outcome = 24
 	// The link or rename needs may_leave_trash.
 	Outcome_OUTCOME_LEAVES_TRASH Outcome = 920
+	// The change needs a line in the audit trail first. These two need protocol.AuditTrail.
+	Outcome_OUTCOME_UNAUDITED Outcome = 1570
+	// The change needs may_touch_trail.
+	Outcome_OUTCOME_IN_TRAIL Outcome = 1571
 	// The command needs much work, and its log entry has done enough: send it again.
 	Outcome_OUTCOME_BUSY Outcome = 30
 	// The file's layout is being edited: continue that, and ask again.
@@ -214,6 +218,8 @@ var (
 		25:   "OUTCOME_TIME_UNKNOWN",
 		24:   "OUTCOME_OTHER_BUCKET",
 		920:  "OUTCOME_LEAVES_TRASH",
+		1570: "OUTCOME_UNAUDITED",
+		1571: "OUTCOME_IN_TRAIL",
 		30:   "OUTCOME_BUSY",
 		31:   "OUTCOME_EDIT_PENDING",
 		70:   "OUTCOME_TOO_LATE",
@@ -257,6 +263,8 @@ var (
 		"OUTCOME_TIME_UNKNOWN":          25,
 		"OUTCOME_OTHER_BUCKET":          24,
 		"OUTCOME_LEAVES_TRASH":          920,
+		"OUTCOME_UNAUDITED":             1570,
+		"OUTCOME_IN_TRAIL":              1571,
 		"OUTCOME_BUSY":                  30,
 		"OUTCOME_EDIT_PENDING":          31,
 		"OUTCOME_TOO_LATE":              70,
@@ -1608,7 +1616,11 @@ type Change struct {
 	// A hash of the conditions that the client has stated. Unless it is zero, their failure binds all attempts (refusals.go). It needs protocol.KeptRefusals.
 	Terms uint64 `protobuf:"fixed64,1110,opt,name=terms,proto3" json:"terms,omitempty"`
 	// A deletion is refused while this reader has an EarlierRead of the name. It needs protocol.GuardedMoves.
-	Reader        uint64 `protobuf:"fixed64,1111,opt,name=reader,proto3" json:"reader,omitempty"`
+	Reader uint64 `protobuf:"fixed64,1111,opt,name=reader,proto3" json:"reader,omitempty"`
+	// The since of the audit trail that has a line about it (trail.go). These two need protocol.AuditTrail.
+	AuditedSince uint64 `protobuf:"varint,1570,opt,name=audited_since,json=auditedSince,proto3" json:"audited_since,omitempty"`
+	// It may concern one of that trail's own files.
+	MayTouchTrail bool `protobuf:"varint,1571,opt,name=may_touch_trail,json=mayTouchTrail,proto3" json:"may_touch_trail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1928,6 +1940,20 @@ func (x *Change) GetReader() uint64 {
 		return x.Reader
 	}
 	return 0
+}
+
+func (x *Change) GetAuditedSince() uint64 {
+	if x != nil {
+		return x.AuditedSince
+	}
+	return 0
+}
+
+func (x *Change) GetMayTouchTrail() bool {
+	if x != nil {
+		return x.MayTouchTrail
+	}
+	return false
 }
 
 // Appends are some changes that differ little, and have a result each. See rows.go.
@@ -2934,6 +2960,7 @@ type Decide struct {
 	// As in a Target and a Change.
 	Rules         uint64     `protobuf:"varint,1051,opt,name=rules,proto3" json:"rules,omitempty"`
 	RulesCheck    RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
+	AuditedSince  uint64     `protobuf:"varint,1570,opt,name=audited_since,json=auditedSince,proto3" json:"audited_since,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3113,6 +3140,13 @@ func (x *Decide) GetRulesCheck() RulesCheck {
 		return x.RulesCheck
 	}
 	return RulesCheck_RULES_CHECK_FAILED
+}
+
+func (x *Decide) GetAuditedSince() uint64 {
+	if x != nil {
+		return x.AuditedSince
+	}
+	return 0
 }
 
 // Assembly says what file an upload becomes.
@@ -4947,7 +4981,10 @@ type Result struct {
 	// To a FileQuery, from the name's shard.
 	EarlierReads []*EarlierRead `protobuf:"bytes,1111,rep,name=earlier_reads,json=earlierReads,proto3" json:"earlier_reads,omitempty"`
 	// If set, this stands for the successes of several appends (results.go). It needs protocol.ResultRows.
-	Rows          []byte `protobuf:"bytes,1240,opt,name=rows,proto3" json:"rows,omitempty"`
+	Rows []byte `protobuf:"bytes,1240,opt,name=rows,proto3" json:"rows,omitempty"`
+	// With UNAUDITED: the trail, and the name that the file has, or had before it went to the trash.
+	Audit         *entry.AuditTrail `protobuf:"bytes,1570,opt,name=audit,proto3" json:"audit,omitempty"`
+	AuditedName   string            `protobuf:"bytes,1571,opt,name=audited_name,json=auditedName,proto3" json:"audited_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5183,6 +5220,20 @@ func (x *Result) GetRows() []byte {
 		return x.Rows
 	}
 	return nil
+}
+
+func (x *Result) GetAudit() *entry.AuditTrail {
+	if x != nil {
+		return x.Audit
+	}
+	return nil
+}
+
+func (x *Result) GetAuditedName() string {
+	if x != nil {
+		return x.AuditedName
+	}
+	return ""
 }
 
 // Rival is the last write before a request that its group could not date.
@@ -5468,7 +5519,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xbb\v\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\x8a\f\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -5521,7 +5572,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x03md5\x18\xf2\a \x01(\fR\x03md5\x126\n" +
 	"\tbeginning\x18\xae\b \x01(\x0e2\x17.quarry.entry.BeginningR\tbeginning\x12\x15\n" +
 	"\x05terms\x18\xd6\b \x01(\x06R\x05terms\x12\x17\n" +
-	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\"\xd4\x01\n" +
+	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\x12$\n" +
+	"\raudited_since\x18\xa2\f \x01(\x04R\fauditedSince\x12'\n" +
+	"\x0fmay_touch_trail\x18\xa3\f \x01(\bR\rmayTouchTrail\"\xd4\x01\n" +
 	"\aAppends\x12,\n" +
 	"\x05first\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeR\x05first\x12\x12\n" +
 	"\x04keys\x18\x02 \x01(\fR\x04keys\x12\x12\n" +
@@ -5614,7 +5667,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
 	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
 	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
-	"rulesCheck\"\xd2\x05\n" +
+	"rulesCheck\"\xf8\x05\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -5640,7 +5693,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
 	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
 	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
-	"rulesCheck\"\xbb\x02\n" +
+	"rulesCheck\x12$\n" +
+	"\raudited_since\x18\xa2\f \x01(\x04R\fauditedSince\"\xbb\x02\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +
@@ -5783,7 +5837,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x87\t\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xdc\t\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -5820,7 +5874,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"feedCursor\x12,\n" +
 	"\x11unconfirmed_shard\x18\xf2\a \x01(\rR\x10unconfirmedShard\x12A\n" +
 	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\x12\x13\n" +
-	"\x04rows\x18\xd8\t \x01(\fR\x04rows\"d\n" +
+	"\x04rows\x18\xd8\t \x01(\fR\x04rows\x12/\n" +
+	"\x05audit\x18\xa2\f \x01(\v2\x18.quarry.entry.AuditTrailR\x05audit\x12\"\n" +
+	"\faudited_name\x18\xa3\f \x01(\tR\vauditedName\"d\n" +
 	"\x05Rival\x12\x10\n" +
 	"\x03age\x18\x01 \x01(\x03R\x03age\x12\x12\n" +
 	"\x04mark\x18\x02 \x01(\x03R\x04mark\x12\x1f\n" +
@@ -5847,7 +5903,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rVERB_PUT_PART\x10\t\x12\x17\n" +
 	"\x13VERB_SET_ATTRIBUTES\x10\n" +
 	"\x12\x11\n" +
-	"\rVERB_SET_TAGS\x10\v*\x80\b\n" +
+	"\rVERB_SET_TAGS\x10\v*\xaf\b\n" +
 	"\aOutcome\x12\x10\n" +
 	"\fOUTCOME_DONE\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_NOT_FOUND\x10\x01\x12\x1c\n" +
@@ -5884,7 +5940,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x18OUTCOME_TIME_UNCOMMITTED\x10\x17\x12\x18\n" +
 	"\x14OUTCOME_TIME_UNKNOWN\x10\x19\x12\x18\n" +
 	"\x14OUTCOME_OTHER_BUCKET\x10\x18\x12\x19\n" +
-	"\x14OUTCOME_LEAVES_TRASH\x10\x98\a\x12\x10\n" +
+	"\x14OUTCOME_LEAVES_TRASH\x10\x98\a\x12\x16\n" +
+	"\x11OUTCOME_UNAUDITED\x10\xa2\f\x12\x15\n" +
+	"\x10OUTCOME_IN_TRAIL\x10\xa3\f\x12\x10\n" +
 	"\fOUTCOME_BUSY\x10\x1e\x12\x18\n" +
 	"\x14OUTCOME_EDIT_PENDING\x10\x1f\x12\x14\n" +
 	"\x10OUTCOME_TOO_LATE\x10F\x12\x16\n" +
@@ -5986,6 +6044,7 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Hold)(nil),              // 71: quarry.catalog.Hold
 	(*Receipt)(nil),           // 72: quarry.catalog.Receipt
 	(*EarlierRead)(nil),       // 73: quarry.catalog.EarlierRead
+	(*entry.AuditTrail)(nil),  // 74: quarry.entry.AuditTrail
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	4,   // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -6093,11 +6152,12 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	55,  // 102: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
 	46,  // 103: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
 	73,  // 104: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	105, // [105:105] is the sub-list for method output_type
-	105, // [105:105] is the sub-list for method input_type
-	105, // [105:105] is the sub-list for extension type_name
-	105, // [105:105] is the sub-list for extension extendee
-	0,   // [0:105] is the sub-list for field type_name
+	74,  // 105: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
+	106, // [106:106] is the sub-list for method output_type
+	106, // [106:106] is the sub-list for method input_type
+	106, // [106:106] is the sub-list for extension type_name
+	106, // [106:106] is the sub-list for extension extendee
+	0,   // [0:106] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

@@ -663,6 +663,8 @@ func (m *Change) CloneVT() *Change {
 	r.Beginning = m.Beginning
 	r.Terms = m.Terms
 	r.Reader = m.Reader
+	r.AuditedSince = m.AuditedSince
+	r.MayTouchTrail = m.MayTouchTrail
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1051,6 +1053,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.Timing = m.Timing.CloneVT()
 	r.Rules = m.Rules
 	r.RulesCheck = m.RulesCheck
+	r.AuditedSince = m.AuditedSince
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1654,6 +1657,7 @@ func (m *Result) CloneVT() *Result {
 	r.TimesTo = m.TimesTo
 	r.FeedCursor = m.FeedCursor
 	r.UnconfirmedShard = m.UnconfirmedShard
+	r.AuditedName = m.AuditedName
 	if rhs := m.Writes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Arrivals }); ok {
 			r.Writes = vtpb.CloneVT()
@@ -1672,6 +1676,13 @@ func (m *Result) CloneVT() *Result {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.Rows = tmpBytes
+	}
+	if rhs := m.Audit; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.AuditTrail }); ok {
+			r.Audit = vtpb.CloneVT()
+		} else {
+			r.Audit = proto.Clone(rhs).(*entry.AuditTrail)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -3331,6 +3342,12 @@ func (this *Change) EqualVT(that *Change) bool {
 	if this.Reader != that.Reader {
 		return false
 	}
+	if this.AuditedSince != that.AuditedSince {
+		return false
+	}
+	if this.MayTouchTrail != that.MayTouchTrail {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3821,6 +3838,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 		return false
 	}
 	if !this.Found.EqualVT(that.Found) {
+		return false
+	}
+	if this.AuditedSince != that.AuditedSince {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4713,6 +4733,16 @@ func (this *Result) EqualVT(that *Result) bool {
 		}
 	}
 	if string(this.Rows) != string(that.Rows) {
+		return false
+	}
+	if equal, ok := interface{}(this.Audit).(interface{ EqualVT(*entry.AuditTrail) bool }); ok {
+		if !equal.EqualVT(that.Audit) {
+			return false
+		}
+	} else if !proto.Equal(this.Audit, that.Audit) {
+		return false
+	}
+	if this.AuditedName != that.AuditedName {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6350,6 +6380,25 @@ func (m *Change) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayTouchTrail {
+		i--
+		if m.MayTouchTrail {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x62
+		i--
+		dAtA[i] = 0x98
+	}
+	if m.AuditedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditedSince))
+		i--
+		dAtA[i] = 0x62
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.Reader != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Reader))
@@ -7720,6 +7769,13 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AuditedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditedSince))
+		i--
+		dAtA[i] = 0x62
+		i--
+		dAtA[i] = 0x90
 	}
 	if m.Found != nil {
 		size, err := m.Found.MarshalToSizedBufferVT(dAtA[:i])
@@ -9574,6 +9630,39 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.AuditedName) > 0 {
+		i -= len(m.AuditedName)
+		copy(dAtA[i:], m.AuditedName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.AuditedName)))
+		i--
+		dAtA[i] = 0x62
+		i--
+		dAtA[i] = 0x9a
+	}
+	if m.Audit != nil {
+		if vtmsg, ok := interface{}(m.Audit).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Audit)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x62
+		i--
+		dAtA[i] = 0x92
+	}
 	if len(m.Rows) > 0 {
 		i -= len(m.Rows)
 		copy(dAtA[i:], m.Rows)
@@ -11013,6 +11102,12 @@ func (m *Change) SizeVT() (n int) {
 	if m.Reader != 0 {
 		n += 10
 	}
+	if m.AuditedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditedSince))
+	}
+	if m.MayTouchTrail {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11441,6 +11536,9 @@ func (m *Decide) SizeVT() (n int) {
 	if m.Found != nil {
 		l = m.Found.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AuditedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditedSince))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12179,6 +12277,20 @@ func (m *Result) SizeVT() (n int) {
 		}
 	}
 	l = len(m.Rows)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Audit != nil {
+		if size, ok := interface{}(m.Audit).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Audit)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.AuditedName)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -15786,6 +15898,45 @@ func (m *Change) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Reader = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)
+			}
+			m.AuditedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayTouchTrail", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayTouchTrail = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18459,6 +18610,25 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)
+			}
+			m.AuditedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -23097,6 +23267,82 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				m.Rows = []byte{}
 			}
 			iNdEx = postIndex
+		case 1570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Audit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Audit == nil {
+				m.Audit = &entry.AuditTrail{}
+			}
+			if unmarshal, ok := interface{}(m.Audit).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Audit); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 1571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.AuditedName = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27010,6 +27256,45 @@ func (m *Change) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Reader = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)
+			}
+			m.AuditedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayTouchTrail", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayTouchTrail = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -29683,6 +29968,25 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1570:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)
+			}
+			m.AuditedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -34342,6 +34646,86 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Rows = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 1570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Audit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Audit == nil {
+				m.Audit = &entry.AuditTrail{}
+			}
+			if unmarshal, ok := interface{}(m.Audit).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Audit); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
+		case 1571:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.AuditedName = stringValue
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -66,7 +66,7 @@ func (s *Shard) change(c *Change) *Result {
 // isVerdict is true of the refusals after which nobody sends the same append again.
 func (o Outcome) isVerdict() bool {
 	switch o {
-	case Outcome_OUTCOME_CONDITION_FAILED, Outcome_OUTCOME_NOT_FOUND, Outcome_OUTCOME_KEY_REUSED, Outcome_OUTCOME_EXPIRY_IN_PAST,
+	case Outcome_OUTCOME_CONDITION_FAILED, Outcome_OUTCOME_NOT_FOUND, Outcome_OUTCOME_KEY_REUSED, Outcome_OUTCOME_IN_TRAIL, Outcome_OUTCOME_EXPIRY_IN_PAST,
 		Outcome_OUTCOME_TOO_LARGE, Outcome_OUTCOME_ENCODED_FILE, Outcome_OUTCOME_OTHER_BUCKET, Outcome_OUTCOME_MALFORMED, Outcome_OUTCOME_RETAINED:
 		return true
 	default:

@@ -56,7 +56,7 @@ func (c *Change) differsByRow(o *Change) bool {
 		c.Confined == o.Confined && c.MayLeaveTrash == o.MayLeaveTrash && c.MayBeMissing == o.MayBeMissing && c.Decoded == o.Decoded && c.SizedEtag == o.SizedEtag &&
 		c.Patience == o.Patience && c.CheckedFor == o.CheckedFor && c.OwnExpiry == o.OwnExpiry && c.FollowsRules == o.FollowsRules && c.RulesCheck == o.RulesCheck &&
 		c.Reader == o.Reader && c.Ingested == o.Ingested && c.RulesBelow == o.RulesBelow && c.Past.EqualVT(o.Past) && c.Times.EqualVT(o.Times) && c.FinalGap == o.FinalGap &&
-		c.Attributes.EqualVT(o.Attributes) && slices.Equal(c.Md5, o.Md5) &&
+		c.Attributes.EqualVT(o.Attributes) && slices.Equal(c.Md5, o.Md5) && c.AuditedSince == o.AuditedSince && c.MayTouchTrail == o.MayTouchTrail &&
 		c.Target.differsByRow(o.Target) && c.Timing.differsByRow(o.Timing) && c.Chunks[0].differsByRow(o.Chunks[0])
 }
 

@@ -82,7 +82,7 @@ func (t *ruleTable) adopt(rules *entry.RuleSet) {
 	t.queueChanged(t.current(), rules)
 	t.queueChangedIndexRules(rules, before)
 	t.queueChangedIndexRules(t.current(), rules)
-	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules, Settings: shardSettings(rules.Settings)}).CloneVT()
+	t.ruleSet = (&entry.RuleSet{Revision: rules.Revision, Rules: rules.Rules, Settings: shardSettings(rules.Settings), Audit: rules.Audit}).CloneVT()
 	save(t.w, ruleSetSpace.key(), t.ruleSet)
 }
 
@@ -107,7 +107,7 @@ func (t *ruleTable) giveUp(revision uint64) bool {
 	for _, s := range settings { // Until the next rule set comes, nothing is public, and each trash stays.
 		s.PublicPrefixes = nil
 	}
-	t.ruleSet = &entry.RuleSet{Rules: t.current().GetRules(), Settings: shardSettings(settings)}
+	t.ruleSet = &entry.RuleSet{Rules: t.current().GetRules(), Settings: shardSettings(settings), Audit: t.current().Audit}
 	save(t.w, ruleSetSpace.key(), t.ruleSet)
 	return true
 }

@@ -57,6 +57,25 @@ func (k *Key) Mark(text string) string {
 	return hex.EncodeToString(mac.Sum(nil))
 }
 
+// SealForAudit returns digits that tie a line of the audit trail to its place in a file. Only gateways can work them out.
+func (r *Ring) SealForAudit(key string, offset int64, line []byte) string {
+	mac := hmac.New(sha256.New, []byte(r.secrets.KeySeed))
+	mac.Write(binary.BigEndian.AppendUint64([]byte("quarry audit "+key+"\x00"), uint64(offset)))
+	mac.Write(line)
+	return hex.EncodeToString(mac.Sum(nil)[:AuditSealBytes/2])
+}
+
+// AuditSealBytes is the length of what SealForAudit returns.
+const AuditSealBytes = 32
+
+// CleanID returns the key's id with which a text begins, or "". The rest may be a secret that was pasted with it.
+func CleanID(text string) string {
+	if id, _, _ := strings.Cut(text, tokenSeparator); wellFormed(id) {
+		return id
+	}
+	return ""
+}
+
 func newSalt() string { return rand.Text() }
 
 func newID() string { return idPrefix + rand.Text()[:idLength-len(idPrefix)] }

@@ -112,7 +112,7 @@ type Response struct {
 	// To a ProposeAllRequest: one for each proposal.
 	Each []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
 	// TOO_LATE or SUPERSEDED, if a command to the root group or an AcceptLossRequest was refused for that.
-	// BUSY, if the command is to wait for another.
+	// BUSY, if the command is to wait for another. UNAUDITED, if it lacks its line in the audit trail.
 	Lateness catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
 	// To a command with a refusal_key: its condition has failed, now or at an earlier attempt.
 	Unmet bool `protobuf:"varint,1110,opt,name=unmet,proto3" json:"unmet,omitempty"`

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
@@ -45,16 +46,26 @@ var ErrKeyReused = errors.New("the idempotency key was used before with another 
 // ErrUnmet refuses a command that has a refusal key. No attempt with that key has changed anything, or will.
 var ErrUnmet = errors.New("the bucket's rules are not those that the request names")
 
+type auditedSince struct{}
+
+// Audited returns the context of a request that has a line in an audit trail.
+func Audited(ctx context.Context, trail *entry.AuditTrail) context.Context {
+	return context.WithValue(ctx, auditedSince{}, trail.Since)
+}
+
 // ChangeRosterOnce commits a command that has a receipt, unless one with that key has taken
 // effect before. It returns the roster at that moment, and the receipt of the first
 // command to take effect: nil if this one was refused. A command of no kind only asks.
 func (c *Client) ChangeRosterOnce(ctx context.Context, command *roster.Command) (*roster.Roster, *roster.Receipt, error) {
+	command.AuditedSince, _ = ctx.Value(auditedSince{}).(uint64)
 	response, repeated, err := c.proposeInTime(ctx, command)
 	switch first := response.GetReceipt(); {
 	case err != nil:
 		return nil, nil, err
 	case response.Unmet:
 		return nil, nil, ErrUnmet
+	case response.Lateness == catalog.Outcome_OUTCOME_UNAUDITED:
+		return nil, nil, fmt.Errorf("%w: the audit trail was turned on or moved meanwhile, so send the request again", ErrUnavailable)
 	case first == nil && repeated && command.Kind != nil:
 		return nil, nil, fmt.Errorf("%w: a change was refused, but an earlier attempt at it may yet be made", ErrUnavailable)
 	case first != nil && first.Fingerprint != command.Receipt.Fingerprint:
@@ -127,6 +138,9 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 		last.beganAt = 0 // The clocks have been set back.
 	}
 	switch rival := m.rivalOf(w, index, now, command, last.rivalsOf(command)); {
+	case m.roster.LacksAuditLine(command):
+		response.Lateness = catalog.Outcome_OUTCOME_UNAUDITED
+		return
 	case command.Deadline != 0 && !now.IsZero() && now.UnixNano() > command.Deadline:
 		response.Lateness = catalog.Outcome_OUTCOME_TOO_LATE
 		return

@@ -39,6 +39,8 @@ func (r *Roster) Meets(command *Command) bool {
 		return r.Node(c.Undrain) != nil && !r.Node(c.Undrain).Draining()
 	case *Command_RaiseVersion:
 		return r.Allows(c.RaiseVersion)
+	case *Command_SetAudit:
+		return r.RuleSet.GetAudit().GetBucket() == c.SetAudit
 	default:
 		return false
 	}
@@ -105,6 +107,8 @@ func (r *Roster) change(command *Command) bool {
 		return r.forgetLeftovers(c.ForgetLeftovers)
 	case *Command_RulesAnnounced:
 		return r.forgetRuleChanges(c.RulesAnnounced)
+	case *Command_SetAudit:
+		return r.setAudit(c.SetAudit)
 	case *Command_AddKey:
 		return r.addKey(c.AddKey)
 	case *Command_SetClusterKey:

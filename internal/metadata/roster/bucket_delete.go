@@ -13,7 +13,7 @@ func (r *Roster) DeleteIntentOf(bucket string) *DeleteIntent {
 }
 
 func (r *Roster) beginDelete(bucket string) bool {
-	if bucket == DefaultBucket || !r.HasBucket(bucket) || r.DeleteIntentOf(bucket) != nil {
+	if bucket == DefaultBucket || bucket == r.RuleSet.GetAudit().GetBucket() || !r.HasBucket(bucket) || r.DeleteIntentOf(bucket) != nil {
 		return false
 	}
 	r.DeleteIntents = append(slices.Clone(r.DeleteIntents), &DeleteIntent{Bucket: bucket, Version: r.Version})

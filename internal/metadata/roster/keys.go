@@ -18,6 +18,14 @@ func (r *Roster) HasKey(id string) bool {
 	return known
 }
 
+// NameOfKey is empty unless the roster has the key.
+func (r *Roster) NameOfKey(id string) string {
+	if i, known := r.findKey(id); known {
+		return r.Keys[i].Name
+	}
+	return ""
+}
+
 func (r *Roster) addKey(c *AddKey) bool {
 	i, known := r.findKey(c.GetKey().GetId())
 	rotated := c.GetRotationsBelow() != 0 && r.Rotations >= c.RotationsBelow

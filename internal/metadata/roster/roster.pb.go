@@ -1351,7 +1351,10 @@ type Command struct {
 	//	*Command_RaiseVersion
 	//	*Command_SetZones
 	//	*Command_GiveUpZone
+	//	*Command_SetAudit
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
+	// The since of the audit trail that has a line about the command.
+	AuditedSince uint64 `protobuf:"varint,1571,opt,name=audited_since,json=auditedSince,proto3" json:"audited_since,omitempty"`
 	// Beside a node's account: the newest and the oldest version that the leader speaks. A cluster without
 	// a version takes the first. One that is below the second has been restarted whole, and takes that.
 	FoundingVersion uint32 `protobuf:"varint,201,opt,name=founding_version,json=foundingVersion,proto3" json:"founding_version,omitempty"`
@@ -1659,6 +1662,22 @@ func (x *Command) GetGiveUpZone() string {
 	return ""
 }
 
+func (x *Command) GetSetAudit() string {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_SetAudit); ok {
+			return x.SetAudit
+		}
+	}
+	return ""
+}
+
+func (x *Command) GetAuditedSince() uint64 {
+	if x != nil {
+		return x.AuditedSince
+	}
+	return 0
+}
+
 func (x *Command) GetFoundingVersion() uint32 {
 	if x != nil {
 		return x.FoundingVersion
@@ -1913,6 +1932,11 @@ type Command_GiveUpZone struct {
 	GiveUpZone string `protobuf:"bytes,1321,opt,name=give_up_zone,json=giveUpZone,proto3,oneof"`
 }
 
+type Command_SetAudit struct {
+	// The bucket of the audit trail, or "" for none. It needs protocol.AuditTrail.
+	SetAudit string `protobuf:"bytes,1570,opt,name=set_audit,json=setAudit,proto3,oneof"`
+}
+
 func (*Command_Node) isCommand_Kind() {}
 
 func (*Command_PutBucket) isCommand_Kind() {}
@@ -1964,6 +1988,8 @@ func (*Command_RaiseVersion) isCommand_Kind() {}
 func (*Command_SetZones) isCommand_Kind() {}
 
 func (*Command_GiveUpZone) isCommand_Kind() {}
+
+func (*Command_SetAudit) isCommand_Kind() {}
 
 // SetZones puts racks into zones, and leaves the others where they are. Without any, it takes all out of their zones.
 type SetZones struct {
@@ -2997,7 +3023,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xa9\x0f\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xef\x0f\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -3032,7 +3058,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	" \x01(\v2\x17.quarry.roster.SetZonesH\x00R\bsetZones\x12#\n" +
 	"\fgive_up_zone\x18\xa9\n" +
 	" \x01(\tH\x00R\n" +
-	"giveUpZone\x12*\n" +
+	"giveUpZone\x12\x1e\n" +
+	"\tset_audit\x18\xa2\f \x01(\tH\x00R\bsetAudit\x12$\n" +
+	"\raudited_since\x18\xa3\f \x01(\x04R\fauditedSince\x12*\n" +
 	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
 	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12 \n" +
@@ -3282,6 +3310,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 		(*Command_RaiseVersion)(nil),
 		(*Command_SetZones)(nil),
 		(*Command_GiveUpZone)(nil),
+		(*Command_SetAudit)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -428,6 +428,7 @@ func (m *Command) CloneVT() *Command {
 		return (*Command)(nil)
 	}
 	r := new(Command)
+	r.AuditedSince = m.AuditedSince
 	r.FoundingVersion = m.FoundingVersion
 	r.LeastVersion = m.LeastVersion
 	r.Receipt = m.Receipt.CloneVT()
@@ -696,6 +697,15 @@ func (m *Command_GiveUpZone) CloneVT() isCommand_Kind {
 	}
 	r := new(Command_GiveUpZone)
 	r.GiveUpZone = m.GiveUpZone
+	return r
+}
+
+func (m *Command_SetAudit) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_SetAudit)(nil)
+	}
+	r := new(Command_SetAudit)
+	r.SetAudit = m.SetAudit
 	return r
 }
 
@@ -1802,6 +1812,9 @@ func (this *Command) EqualVT(that *Command) bool {
 	if string(this.RefusalKey) != string(that.RefusalKey) {
 		return false
 	}
+	if this.AuditedSince != that.AuditedSince {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2385,6 +2398,23 @@ func (this *Command_GiveUpZone) EqualVT(thatIface isCommand_Kind) bool {
 		return false
 	}
 	if this.GiveUpZone != that.GiveUpZone {
+		return false
+	}
+	return true
+}
+
+func (this *Command_SetAudit) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_SetAudit)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.SetAudit != that.SetAudit {
 		return false
 	}
 	return true
@@ -4064,6 +4094,13 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.AuditedSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AuditedSince))
+		i--
+		dAtA[i] = 0x62
+		i--
+		dAtA[i] = 0x98
+	}
 	if len(m.RefusalKey) > 0 {
 		i -= len(m.RefusalKey)
 		copy(dAtA[i:], m.RefusalKey)
@@ -4772,6 +4809,22 @@ func (m *Command_GiveUpZone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	dAtA[i] = 0x52
 	i--
 	dAtA[i] = 0xca
+	return len(dAtA) - i, nil
+}
+func (m *Command_SetAudit) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_SetAudit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.SetAudit)
+	copy(dAtA[i:], m.SetAudit)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SetAudit)))
+	i--
+	dAtA[i] = 0x62
+	i--
+	dAtA[i] = 0x92
 	return len(dAtA) - i, nil
 }
 func (m *SetZones_Rack) MarshalVT() (dAtA []byte, err error) {
@@ -6210,6 +6263,9 @@ func (m *Command) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AuditedSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditedSince))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6536,6 +6592,16 @@ func (m *Command_GiveUpZone) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.GiveUpZone)
+	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *Command_SetAudit) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.SetAudit)
 	n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -11209,6 +11275,57 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Kind = &Command_GiveUpZone{GiveUpZone: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
+		case 1570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAudit", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Kind = &Command_SetAudit{SetAudit: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 1571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)
+			}
+			m.AuditedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -17693,6 +17810,61 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Kind = &Command_GiveUpZone{GiveUpZone: stringValue}
 			iNdEx = postIndex
+		case 1570:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SetAudit", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Kind = &Command_SetAudit{SetAudit: stringValue}
+			iNdEx = postIndex
+		case 1571:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)
+			}
+			m.AuditedSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AuditedSince |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -64,7 +64,7 @@ func (r *Roster) slideRules(raise *Command) {
 func (r *Roster) forgetRuleChanges(through uint64) bool {
 	s := r.RuleSet
 	left := slices.DeleteFunc(slices.Clone(s.GetUnannounced()), func(c *entry.RuleChange) bool { return c.Revision <= through })
-	r.RuleSet = &entry.RuleSet{Revision: s.GetRevision(), Rules: s.GetRules(), Followed: s.GetFollowed(), Unannounced: left, Settings: s.GetSettings()}
+	r.RuleSet = &entry.RuleSet{Revision: s.GetRevision(), Rules: s.GetRules(), Followed: s.GetFollowed(), Unannounced: left, Settings: s.GetSettings(), Audit: s.GetAudit()}
 	return len(left) < len(s.GetUnannounced())
 }
 

@@ -1,0 +1,86 @@
+// Package audit writes the audit trail, as docs/audit.md describes it.
+//
+// It decides little. A shard or the root group refuses a change that needs a line (catalog/trail.go, roster/audit.go).
+// The request then has the line written, waits until that is durable, and tries again. A second line tells how it ended.
+//
+//	request.go   the lines of one request
+//	refusals.go  sums refusals up
+//	writer.go    appends all of a gateway's lines to one file at a time
+//	line.go      a line's form, and its seal
+package audit
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/metadata/roster"
+)
+
+// step is the longest that a request waits without noting its progress, so that it does not count as stalled.
+const step = sender.LongestStep / 2
+
+// Config holds what a Trail needs of its gateway.
+type Config struct {
+	Gateway string
+	Runtime task.Runtime
+	Meta    *meta.Client
+	Files   *files.Service
+	Keys    *keyring.Ring
+	Logger  *slog.Logger
+}
+
+// Trail is one gateway's part of the audit trail.
+type Trail struct {
+	*Config
+	writer   writer
+	refusals refusals
+}
+
+// New returns a Trail, which writes nothing unless it is Run.
+func New(c Config) *Trail {
+	t := &Trail{Config: &c}
+	t.writer = writer{Config: &c, wake: make(chan struct{}, 1)}
+	t.refusals = refusals{wake: make(chan struct{}, 1), tallies: map[Line]*tally{}, perKey: map[string]int{}}
+	return t
+}
+
+// Run works until ctx ends. Then it tries once more to write the lines that wait, and logs those that it could not.
+func (t *Trail) Run(ctx context.Context) {
+	summing := task.Start(t.Runtime, func() (struct{}, error) {
+		t.sumUp(ctx)
+		return struct{}{}, nil
+	})
+	t.writer.run(ctx)
+	_, _ = summing.Result()
+	t.writer.finish(context.WithoutCancel(ctx))
+}
+
+// cached is nil if the trail is off, as far as the gateway has heard.
+func (t *Trail) cached() *entry.AuditTrail { return t.Meta.Roster().RuleSet.GetAudit() }
+
+// current asks the root group, and reports whether that has answered.
+func (t *Trail) current(ctx context.Context) (_ *entry.AuditTrail, sure bool) {
+	if t.Meta.IsDown(roster.RootGroup) {
+		return t.cached(), false
+	}
+	ctx, cancel := t.Runtime.WithTimeout(ctx, step)
+	defer cancel()
+	_, err := t.Meta.RefreshRosterFor(ctx, keyring.From(ctx).FlowKey())
+	return t.cached(), err == nil
+}
+
+func (c *Config) now() time.Time { return c.Meta.ClusterTime().UTC() }
+
+func signal(wake chan struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

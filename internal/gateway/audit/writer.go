@@ -1,0 +1,200 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/gateway/files"
+)
+
+const (
+	// batchBytes bounds one append.
+	batchBytes = 256 << 10
+	// While so many bytes wait, no further change begins. The lines of what has happened have more room.
+	beginningBytes, backlogBytes = 8 << 20, 32 << 20
+	// An append that takes longer than its patience is made again in another shard. The patience doubles each time.
+	firstPatience, longestPatience = 2 * time.Second, 16 * time.Second
+)
+
+var errSlow = errors.New("an append got no answer in time")
+
+// writer has one append under way, so that it knows the offset at which each line will lie. The lines that come
+// meanwhile make the next. After a failure it begins a new file, so no line is torn, but one may be stored in both.
+type writer struct {
+	*Config
+	wake chan struct{}
+
+	mu      sync.Mutex
+	waiting []*queued
+	bytes   int
+	// failure is that of the last append.
+	failure error
+
+	// These belong to run. name is the present file's, and stem is how the names of its bucket and hour begin.
+	name, stem string
+	size       int64
+	avoided    uint32
+}
+
+type queued struct {
+	bucket string
+	text   []byte
+	// durable is closed once the line is.
+	durable chan struct{}
+}
+
+// add returns nil if so many bytes wait already.
+func (w *writer) add(bucket string, line Line, mostBytes int) (durable <-chan struct{}) {
+	q := &queued{bucket, w.encode(line), make(chan struct{})}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.bytes >= mostBytes {
+		return nil
+	}
+	w.waiting, w.bytes = append(w.waiting, q), w.bytes+len(q.text)
+	signal(w.wake)
+	return q.durable
+}
+
+// record is add for a line about what has happened. Without room it goes into the gateway's log.
+func (w *writer) record(bucket string, line Line) (durable <-chan struct{}) {
+	if durable = w.add(bucket, line, backlogBytes); durable == nil {
+		w.logLost(w.encode(line))
+	}
+	return durable
+}
+
+func (c *Config) logLost(open []byte) {
+	c.Logger.Error("a line is missing from the audit trail", "line", string(open)+"}")
+}
+
+func (w *writer) lastFailure() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.failure
+}
+
+func (w *writer) run(ctx context.Context) {
+	for w.Runtime.Wait(ctx, w.wake, task.Forever) {
+		patience, backoff := firstPatience, task.Backoff{First: 10 * time.Millisecond, Longest: time.Second}
+		for ctx.Err() == nil {
+			err := w.drain(ctx, patience)
+			if err == nil {
+				break
+			} else if errors.Is(err, errSlow) {
+				patience = min(2*patience, longestPatience)
+			}
+			backoff.Sleep(ctx, w.Runtime)
+		}
+	}
+}
+
+func (w *writer) finish(ctx context.Context) {
+	ctx, cancel := w.Runtime.WithTimeout(ctx, firstPatience)
+	defer cancel()
+	_ = w.drain(ctx, firstPatience)
+	for batch := w.peek(); len(batch) > 0; batch = w.peek() {
+		w.giveUp(batch)
+	}
+}
+
+// drain writes until no line waits, or an append fails.
+func (w *writer) drain(ctx context.Context, patience time.Duration) error {
+	for batch := w.peek(); len(batch) > 0; batch = w.peek() {
+		err := w.write(ctx, batch, patience)
+		if errors.Is(err, files.ErrNoSuchBucket) { // The trail has left it, and then it was deleted.
+			w.giveUp(batch)
+			continue
+		}
+		if w.noteFailure(err); err != nil {
+			return err
+		}
+		w.drop(batch)
+		for _, q := range batch {
+			close(q.durable)
+		}
+	}
+	return nil
+}
+
+func (w *writer) noteFailure(err error) {
+	w.mu.Lock()
+	before := w.failure
+	w.failure = err
+	w.mu.Unlock()
+	if before == nil && err != nil {
+		w.Logger.Warn("the audit trail could not be written, and changes wait for it", "cause", err)
+	} else if before != nil && err == nil {
+		w.Logger.Info("the audit trail is being written again")
+	}
+}
+
+// peek returns the oldest lines, as far as they are for one bucket.
+func (w *writer) peek() []*queued {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	count := 0
+	for bytes := 0; count < len(w.waiting) && bytes < batchBytes && w.waiting[count].bucket == w.waiting[0].bucket; count++ {
+		bytes += len(w.waiting[count].text) + sealBytes
+	}
+	return slices.Clone(w.waiting[:count])
+}
+
+func (w *writer) drop(batch []*queued) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.waiting = slices.Delete(w.waiting, 0, len(batch))
+	for _, q := range batch {
+		w.bytes -= len(q.text)
+	}
+}
+
+func (w *writer) giveUp(batch []*queued) {
+	w.drop(batch)
+	for _, q := range batch {
+		w.logLost(q.text)
+	}
+}
+
+func (w *writer) write(ctx context.Context, batch []*queued, patience time.Duration) error {
+	if stem := batch[0].bucket + "/" + entry.AuditFolder + w.now().Format("2006-01-02/15-") + w.Gateway; stem != w.stem {
+		w.name, w.stem, w.size = w.newName(stem), stem, 0
+	}
+	var lines []byte
+	for _, q := range batch {
+		offset := w.size + int64(len(lines))
+		lines = append(append(lines, q.text...), w.seal(w.name, offset, q.text)...)
+	}
+	name, size, outcome, done := w.name, w.size, make(chan error, 1), make(chan struct{})
+	w.Runtime.Go(func() {
+		outcome <- w.Files.AppendToTrail(context.WithoutCancel(ctx), name, size, lines)
+		close(done)
+	})
+	err := errSlow
+	if w.Runtime.Wait(ctx, done, patience) {
+		err = <-outcome
+	}
+	if err == nil {
+		w.size += int64(len(lines))
+	} else if !errors.Is(err, files.ErrOverloaded) {
+		w.stem, w.avoided = "", entry.ShardOfName(name, w.Meta.Shards())
+	}
+	return err
+}
+
+// newName cannot be foreseen, so nobody has made such a file while the trail was off. If it can, it leads to a shard that works.
+func (w *writer) newName(stem string) (name string) {
+	for range 16 * w.Meta.Shards() {
+		name = fmt.Sprintf("%s-%016x.log", stem, w.Runtime.Random())
+		if shard := entry.ShardOfName(name, w.Meta.Shards()); shard != w.avoided && !w.Meta.IsDown(shard) {
+			break
+		}
+	}
+	return name
+}

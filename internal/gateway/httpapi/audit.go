@@ -1,0 +1,124 @@
+package httpapi
+
+import (
+	"cmp"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/audit"
+	"fernhill.example/quarry/internal/metadata/keyring"
+)
+
+const maxAuditBytes = 1 << 10
+
+// auditKinds has the name of each route whose method is neither GET nor HEAD.
+var auditKinds = audit.Kinds(map[audit.Kind]string{
+	audit.Admin: "create_bucket create_key",
+	audit.Repair: `start_audit stop_audit revoke_key begin_rotation finish_rotation sync_rotations change_node remove_node set_replicas set_zones give_up_zone
+		recover lost_names pause resume finish_upgrade report_backup forget_backup`,
+	audit.Change: `put overwrite truncate delete expiry link rename undelete purge
+		import import_written import_link import_rename import_range import_batch`,
+	audit.Unrecorded: `append append_stream batch ingest ingest_otlp ingest_loki ingest_bulk mtime tier repack
+		share share_file export changes fsck`,
+})
+
+// beginAudit comes between a request's admission and its work.
+func (x *exchange) beginAudit(r *route) (err error) {
+	if r.method == http.MethodGet || r.method == http.MethodHead || auditKinds[r.name] == audit.Unrecorded {
+		return nil
+	}
+	line := x.auditLine(r.name, x.name)
+	line.Parameter = r.parameter
+	if number, err := strconv.ParseInt(x.query.Get(r.parameter), 10, 64); err == nil && slices.Contains(valuedParameters, r.parameter) {
+		line.Parameter += "=" + strconv.FormatInt(number, 10)
+	}
+	x.ctx, x.audit, err = x.Trail.Begin(x.ctx, auditKinds[r.name], line)
+	return err
+}
+
+func (x *exchange) auditLine(operation, name string) audit.Line {
+	if strings.HasPrefix(x.r.URL.Path, "/v1/keys/") {
+		name = keyring.CleanID(name)
+	}
+	return audit.LineOf(x.r, x.caller, "http", operation, name)
+}
+
+// finishAudit takes the status and the error of any request.
+func (x *exchange) finishAudit(operation string, status int, err error) {
+	if x.audit == nil && !audit.IsRefusal(status) || operation == "preflight" {
+		return
+	}
+	code := ""
+	if status == http.StatusUnauthorized {
+		code = problemOf(errNoToken).Code
+	} else if err != nil {
+		code = problemOf(err).Code
+	} else if x.noContent {
+		status = http.StatusNoContent
+	}
+	if !x.audit.Finish(x.ctx, status, code) && audit.IsRefusal(status) {
+		_, name := routesOf(x.r.URL.Path)
+		x.Trail.Refuse(x.auditLine(cmp.Or(operation, audit.Authenticate), name), status, code)
+	}
+}
+
+// settleAudit is finishAudit for one file of a batch.
+func (x *exchange) settleAudit(operation, name string, err error) {
+	if err == nil {
+		x.audit.Settle(name, http.StatusOK, "")
+	} else if p := problemOf(err); !x.audit.Settle(name, p.Status, p.Code) && audit.IsRefusal(p.Status) {
+		x.Trail.Refuse(x.auditLine(operation, name), p.Status, p.Code)
+	}
+}
+
+func describeExpiry(expiry *entry.Expiry) map[string]any {
+	switch {
+	case expiry.At == entry.Never:
+		return map[string]any{"never_expires": true}
+	case expiry.At != 0:
+		return map[string]any{"expires": formatTime(expiry.At)}
+	}
+	return map[string]any{"ttl_seconds": time.Duration(expiry.Ttl).Seconds()}
+}
+
+func (x *exchange) answerNoContent() {
+	x.noContent = true
+	x.w.WriteHeader(http.StatusNoContent)
+}
+
+type auditJSON struct {
+	Bucket string `json:"bucket,omitempty"`
+}
+
+func (x *exchange) getAudit() error {
+	bucket, err := x.Buckets.AuditBucket(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.answerJSON(http.StatusOK, auditJSON{bucket})
+}
+
+func (x *exchange) startAudit() error {
+	var setting auditJSON
+	if err := x.readJSON(&setting, maxAuditBytes); err != nil {
+		return err
+	} else if setting.Bucket == "" {
+		return invalid(`the body must name a bucket, as in {"bucket": "audit"}; DELETE turns the trail off`)
+	}
+	x.audit.Describe(setting)
+	return x.Buckets.SetAuditBucket(x.ctx, setting.Bucket)
+}
+
+func (x *exchange) stopAudit() error { return x.Buckets.SetAuditBucket(x.ctx, "") }
+
+func (x *exchange) verifyAudit() error {
+	verdict, err := x.Trail.Verify(x.ctx, x.name)
+	if err != nil {
+		return err
+	}
+	return x.answerJSON(http.StatusOK, verdict)
+}
