@@ -68,6 +68,9 @@ func (a *archive) tryWhatIsNew() {
 		try("GET", "/v1/files/tried/?changes", "")
 		try("DELETE", "/v1/files/tried/link0", "")
 		try("PUT", "/v1/buckets/tried", `{"ignore_pipelines": true}`)
+		try("PUT", "/v1/audit", `{"bucket": "indexed"}`)
+		try("DELETE", "/v1/files/tried/link1", "")
+		try("DELETE", "/v1/audit", "")
 		try("DELETE", "/v1/zones", "")
 		try("POST", "/v1/zones/north?lost", "")
 	}

@@ -266,6 +266,8 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_STALE_RULES // They may be those of a deleted bucket of the same name.
 	case c.Target.Rules > s.rules.current().GetRevision() && s.summary.Allows(protocol.Safeguards):
 		return Outcome_OUTCOME_STALE_RULES // The changes that the shard lacks concern the file as it is now.
+	case c.intrudesOn(s.rules.current().Audit):
+		return Outcome_OUTCOME_IN_TRAIL
 	case c.Conditions != nil && !c.Conditions.Met(s.describeFor(c, e, link)), !c.Conditions.labelsMet(e):
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case c.Conditions.GetOnlyName() && len(e.GetLinks()) > 1:

@@ -8,16 +8,16 @@ import "fernhill.example/quarry/internal/base/entry"
 
 // checkTrail returns nil if a change may go on. The link is nil if there is no such file.
 func (s *Shard) checkTrail(c *Change, link *entry.Link) *Result {
-	switch trail := s.rules.current().Audit; {
-	case trail == nil:
+	if !s.rules.current().Audit.Lacks(c.AuditedSince) || !c.needsLine(link) {
 		return nil
-	case !c.MayTouchTrail && (trail.Has(c.Target.Name) || trail.Has(c.Destination)):
-		return s.receipts.issueRefusal(c, Outcome_OUTCOME_IN_TRAIL)
-	case trail.Lacks(c.AuditedSince) && c.needsLine(link):
-		s.receipts.issueRefusal(c, Outcome_OUTCOME_UNAUDITED)
-		return s.unaudited(link)
 	}
-	return nil
+	s.receipts.issueRefusal(c, Outcome_OUTCOME_UNAUDITED)
+	return s.unaudited(link)
+}
+
+// intrudesOn keeps keys from forging lines, and from giving a file of the trail another name by which they could.
+func (c *Change) intrudesOn(trail *entry.AuditTrail) bool {
+	return trail != nil && !c.MayTouchTrail && (trail.Has(c.Target.Name) || trail.Has(c.Destination))
 }
 
 // writesTrail exempts an append from its bucket's quota. Otherwise whoever fills that bucket could stop all changes in the cluster.
