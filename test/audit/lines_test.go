@@ -215,13 +215,19 @@ func TestNoLineHasASecretAndNoneIsForged(t *testing.T) {
 	s.wantChange("delete trail/audit/planted.log", 204)
 	s.quarry(0, "audit", "--verify", "trail")
 
+	s.Admin(0).Do(t, "PUT", "/v1/buckets/trail", []byte(`{"quota_bytes": 0}`)).Want(t, 200)
 	s.quarry(0, "audit", "--to", "logs")
 	s.await("logs", "start_audit  200")
 	s.wantChange("start_audit ", 200)
 	text := s.Admin(0).Do(t, "GET", "/v1/files/"+own, nil).Body
 	_, rest, _ := bytes.Cut(text, []byte("\n"))
 	for _, spoilt := range [][]byte{rest, bytes.Replace(text, []byte("204"), []byte("404"), 1), slices.Concat(text, rest), text[:len(text)-1]} {
-		writer.Do(t, "PUT", "/v1/files/"+own, spoilt).Want(t, 200)
+		testcluster.Eventually(t, testcluster.Timeout, func() error { // The shards take a moment to learn that the bucket has room.
+			if answer := writer.Do(t, "PUT", "/v1/files/"+own, spoilt); answer.Status != 200 {
+				return fmt.Errorf("spoiling a file: %v", answer)
+			}
+			return nil
+		})
 		s.quarry(8, "audit", "--verify", "trail")
 	}
 }
