@@ -1601,7 +1601,7 @@ type Change struct {
 	Ingested bool `protobuf:"varint,50,opt,name=ingested,proto3" json:"ingested,omitempty"`
 	// Unless it is zero, the shard's rule set must have a lower revision: the sender has chosen the name by a bucket's settings.
 	RulesBelow uint64 `protobuf:"varint,51,opt,name=rules_below,json=rulesBelow,proto3" json:"rules_below,omitempty"`
-	// A put that restores a file gives it these dates, and not the present.
+	// A put that restores a file gives it these dates, and not the present. On an overwrite it needs protocol.Retention.
 	Past *entry.Past `protobuf:"bytes,200,opt,name=past,proto3" json:"past,omitempty"`
 	// An overwrite that has this keeps the times of the bytes that it replaces, and a restore sets these. Logs before format 12 lack it.
 	Times *Times `protobuf:"bytes,230,opt,name=times,proto3" json:"times,omitempty"`
