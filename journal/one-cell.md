@@ -2,3 +2,45 @@
 
 **The question.** On one machine a round trip takes 50 µs, all nodes share a disk, and none has a hiccup by itself. So it cannot tell how far an append's wait lies above what separate machines allow,
 or in which phase the slowest lose their time. 87df9c45 had 2.5 times the median of a bare program there. One cell is the smallest cluster that can answer this.
+
+## The first trial
+
+Five meta nodes of six cores, nine stores of two, and four gateways, a repacker and three drivers of four, in five racks, with 16 shards, five replicas and TLS. The program was 8ec9af42 with the report of phases and the steadier heap.
+It had neither standby slabs nor turns for handshakes. Each load ran once, with `--quick`, for 35 to 70 s, and `compare/floor` ran beside it on the first driver. No answer was wrong.
+
+**The hosts were busy.** They withheld up to 31 % of a meta node's time, 42 to 63 % of one gateway's, and about half of two drivers' in most loads. So only the lightest load says much about the aims.
+
+| offered a second | all drivers from second 10: p50; p99 | the quietest driver, whole load | bare, first quorums | bare, no spare store | bare round trip | CPU an append, µs |
+|--:|---|---|---|---|---|--:|
+| 5,000 | 20.5; 57 | 18.3; 41 | 13.4; 33 | 14.8; 36 | 1.8; 9 | 1,283 |
+| 15,000 | 28.5; 99 | 21.6; 82 | 18.9; 68 | 20.5; 73 | 5.1; 32 | 710 |
+| 30,000 | 38; 2,114 | 22.0; 1,343 | 25; 128 | 30; 170 | 15; 159 | 338 |
+| 60,000 | 89; 5,505 | 49; 1,868 | 58; 610 | 63; 597 | 34; 606 | 243 |
+
+The median of all drivers is 1.5 times the bare shape's at each rate, where the aim is 1.4. The p99 is 1.7 and 1.45 times at the two lighter loads.
+
+Where the time went, as the mean and the p99 in ms. The nodes' phases are those of the whole cell, and the rest is the quietest driver's.
+
+| phase | waits for | 5,000 | 15,000 | 60,000 |
+|---|---|---|---|---|
+| sockets, and the driver | a round trip; at 60,000, handshakes | 2.7 | 3.1 | 88 |
+| gather | the gateway's next batch | 2.1; 7 | 3.1; 8 | 4.8; 30 |
+| stage | three stores, which took 0.7 to 1.4 of it | 3.6; 13 | 4.4; 20 | 15; 70 |
+| queue | a place for the commit | 0.2; 6 | 1.3; 23 | 2.9; 31 |
+| call | a round trip to the leader | 3.5 | 4.7 | 12 |
+| round | the leader's next round | 2.4; 10 | 2.5; 12 | 2.3; 10 |
+| log | a quorum's fsyncs, and applying | 5.3; 15 | 6.9; 30 | 7.8; 32 |
+| witness | the panel, after that | 0.8; 8 | 0.7; 8 | 1.4; 10 |
+
+- **The nodes mostly waited.** No Quarry process used more than 43 % of its machine. The tunnels took about as much again, and at 60,000 the gateways' machines were full.
+- **The gap to the bare shape is the two waits for company,** gather and round: 4.5 of 4.9 ms at 5,000 a second. They buy fewer packets and fsyncs, which these machines are short of.
+- **The last were last for new connections.** From 15,000 a second up, a load's first three to five seconds had a p99 of 1.5 to 3.9 s, while the drivers opened thousands of TLS connections. A driver whose own host withheld half its time never caught up at 60,000.
+- The leader sent 60 MB/s at 30,000 a second, which is 2 kB an append. A follower received 160 bytes for each.
+
+## A third of the machines cut off
+
+At 15,000 a second, two meta nodes, three stores and a gateway were cut off in silence for 85 s. No answer was wrong. 254 appends had to be sent again.
+Files paused for up to 1.6 s as two drivers saw it, and 2.1 s for the third (the aim is 1.5). The healing cost one or two seconds with a p99 of 1.0 to 1.5 s.
+
+For eight seconds after the cut the p99 was about 40 ms. It then stayed near 250 until the healing, against an aim of 100. One of the three meta nodes that were left had fsyncs of 7 to 21 ms on its host, and every quorum needed it.
+The log phase then took 38 ms, several times that fsync. Five seconds later the leader spread its shards, although it used a fifth of its cores. That did not help, as the slow disk then had three leaders' rounds to sync.
