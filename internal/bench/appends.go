@@ -86,6 +86,7 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 
 	group, running := errgroup.WithContext(ctx)
 	drained := make(chan struct{})
+	var scrapes []scrape
 	group.Go(func() error { return keeper.tend(running, drained) })
 	group.Go(func() error { return files.watchBursts(running, drained) })
 	group.Go(func() error {
@@ -98,9 +99,10 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 	})
 	group.Go(func() error {
 		defer close(drained)
-		stopNarrating := s.narrate(running, appends)
+		stopNarrating, stopWatching := s.narrate(running, appends), s.watch(running, appends)
 		appends.offer(running, requestRate, a.Duration, func() (time.Time, error) { return send(running) })
 		stopNarrating()
+		scrapes = stopWatching()
 		if a.Settle == 0 {
 			return nil
 		}
@@ -124,6 +126,7 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 		s.report.figure("overwrite_p99_ms", total.P99)
 	}
 	if perRequest == 1 {
+		s.report.breakDown(scrapes)
 		s.report.figure("longest_pause_ms", milliseconds(time.Duration(files.longestPause.Load())))
 	}
 	keeper.publish(s.report)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -49,6 +50,8 @@ type meter struct {
 	// answers counts successes by the second in which they came, and not in which they were due.
 	answers    []int64
 	lastAnswer time.Duration
+	// waited and late sum up the answered requests so far.
+	waited, late tally
 }
 
 type counts struct {
@@ -98,6 +101,8 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	}
 	if !answered.IsZero() {
 		at.latency.add(answered.Sub(due))
+		m.waited.note(answered.Sub(due))
+		m.late.note(lateness)
 		m.countAnswer(answered.Sub(m.start))
 	} else if at.unanswered += m.weight; overloaded(err) {
 		at.refused += m.weight
@@ -105,6 +110,12 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	}
 	at.latest = max(at.latest, lateness)
 	m.lateness.add(lateness)
+}
+
+func (m *meter) tallies() (waited, late tally) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.waited, m.late
 }
 
 func (m *meter) countAnswer(elapsed time.Duration) {
@@ -200,7 +211,7 @@ func (m *meter) publish(r *Report, name string) Interval {
 	return total
 }
 
-func median(times []time.Duration) time.Duration {
-	slices.Sort(times)
-	return times[len(times)/2]
+func median[T cmp.Ordered](values []T) T {
+	slices.Sort(values)
+	return values[len(values)/2]
 }

@@ -17,7 +17,8 @@ type Report struct {
 	Fsyncs     []Interval  `json:"fsyncs,omitempty"`       // of the probe, by second
 	Overview   []Interval  `json:"timeline_10s,omitempty"` // by ten seconds
 	Samples    []Sample    `json:"cluster,omitempty"`      // by second
-	Trials     []Trial     `json:"trials,omitempty"`       // of a search
+	Breakdown  *Breakdown  `json:"breakdown,omitempty"`
+	Trials     []Trial     `json:"trials,omitempty"` // of a search
 	Notes      []string    `json:"notes,omitempty"`
 	Conditions []Condition `json:"conditions,omitempty"`
 	// Figures have names that end in their unit.
@@ -73,6 +74,7 @@ func (r *Report) figure(name string, value float64) {
 func (r *Report) Describe(out io.Writer) {
 	fmt.Fprintln(out, r.Title)
 	r.writeOverview(out)
+	r.Breakdown.describe(out)
 	for _, trial := range r.Trials {
 		fmt.Fprintln(out, trial)
 	}

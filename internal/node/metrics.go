@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/metrics"
@@ -19,7 +18,8 @@ import (
 
 // measureProcess registers the role's metrics, and those that only a real process has.
 func (n *Node) measureProcess(registry prometheus.Registerer) {
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	metrics.MeasureProcess(registry)
+	registry.MustRegister(&n.Meta.Phases)
 	registry.MustRegister(append(n.collectors, n.versionMetrics())...)
 	registry.MustRegister(counts("quarry_node_info", "Who this node is.", []string{"node", "role", "rack", "zone"},
 		func(yield func(int64, ...string)) {

@@ -131,6 +131,9 @@ func (s *Shedder) admit(key Key, a *account, now time.Duration) {
 	}
 }
 
+// Began returns the Runtime.Elapsed at which it was asked for.
+func (p *Permit) Began() time.Duration { return p.began }
+
 // Release ends the request.
 func (p *Permit) Release() {
 	s, l, now := p.shedder, p.shedder.Limit, p.shedder.Limit.rt.Elapsed()

@@ -9,12 +9,12 @@ import (
 )
 
 // latencyBounds are every histogram's, in seconds. They lie closest where appends do.
-var latencyBounds = []float64{
+var latencyBounds = [...]float64{
 	.0005, .001, .0015, .002, .003, .005, .0075, .01, .015, .025, .035, .05, .075, .1, .25, .5, 1, 2.5, 5, 10, 30,
 }
 
 func latency(name, help string) prometheus.HistogramOpts {
-	return prometheus.HistogramOpts{Name: name, Help: help, Buckets: latencyBounds}
+	return prometheus.HistogramOpts{Name: name, Help: help, Buckets: latencyBounds[:]}
 }
 
 // Column is one metric of a Table: a counter if its name ends in _total, otherwise a gauge.

@@ -131,5 +131,5 @@ func (r *Requests) Appends() (count int64, boundsSeconds []float64, requests []u
 		}
 		requests[len(latencyBounds)] += metric.Histogram.GetSampleCount() - below
 	}
-	return r.appends.Load(), latencyBounds, requests
+	return r.appends.Load(), latencyBounds[:], requests
 }

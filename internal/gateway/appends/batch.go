@@ -4,10 +4,14 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
+
+// timedStride is how many writes of a batch one stands for, in the time that they have waited for it.
+const timedStride = 16
 
 // runBatch sends a batch's bytes to three stores, and only then its commits to the shards. It returns how long the stores took.
 func (s *Stager) runBatch(to *stage, requests []*request, grid time.Duration) (writeTime time.Duration) {
@@ -31,6 +35,9 @@ func (s *Stager) runBatch(to *stage, requests []*request, grid time.Duration) (w
 		notice = s.meta.Announce(shardsOf(batch), grid)
 		began := s.rt.Elapsed()
 		s.noteWrites(began, len(batch))
+		for i := 0; i < len(batch); i += timedStride {
+			s.meta.Phases.Note(metrics.Gather, began-batch[i].request.admittedAt, min(timedStride, len(batch)-i))
+		}
 		if s.meta.Roster().Allows(protocol.PrimedStaging) {
 			s.presses.learn(batch)
 		}
@@ -39,6 +46,7 @@ func (s *Stager) runBatch(to *stage, requests []*request, grid time.Duration) (w
 			refuse(batch, err)
 			batch = nil
 		} else {
+			s.meta.Phases.Note(metrics.Stage, writeTime, len(batch))
 			batch = holdBack(batch, requests, notice)
 		}
 	}

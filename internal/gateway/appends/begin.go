@@ -15,6 +15,7 @@ func (s *Stager) Begin(t *Ticket, key flow.Key, w Write, answered func()) (begun
 	*r = request{answered: answered}
 	r.plan(w)
 	if t.permit, begun = s.admission.TryAcquire(key, int64(CommandWeight*r.commandBytes+r.bytes)); begun {
+		r.admittedAt = t.permit.Began()
 		s.small.pacer.begin()
 		s.enqueue(r, &s.small, key)
 	}

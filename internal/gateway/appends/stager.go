@@ -139,6 +139,7 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 		return
 	}
 	defer permit.Release()
+	r.admittedAt = permit.Began()
 	q.pacer.begin()
 	defer q.pacer.end()
 	s.enqueue(r, q, key)
@@ -175,6 +176,7 @@ type request struct {
 	writes              []planned
 	bytes, commandBytes int
 	unanswered          atomic.Int32
+	admittedAt          time.Duration
 	done                task.Signal
 	// answered, if set, is called in place of done (begin.go).
 	answered func()

@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/health"
+	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
@@ -46,6 +47,9 @@ var (
 
 // Client talks to the leaders of all groups.
 type Client struct {
+	// Phases times the changes of the whole process.
+	Phases metrics.Phases
+
 	rt       task.Runtime
 	network  rpc.Network
 	groups   []groupClient

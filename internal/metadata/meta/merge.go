@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/commit"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
@@ -19,8 +20,9 @@ const mergedBytes = 256 << 10
 
 // proposeRound starts one of package commit's rounds.
 func (s *Server) proposeRound(round []commit.Proposal[proposal], end func()) {
-	proposals := make([]proposal, len(round))
+	proposals, now := make([]proposal, len(round)), s.rt.Elapsed()
 	for i, p := range round {
+		s.client.Phases.Note(metrics.Round, now-p.Request.cameAt, p.Bytes)
 		proposals[i] = p.Request
 		proposals[i].checked = p.Checked
 	}
