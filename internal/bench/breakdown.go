@@ -41,7 +41,7 @@ type Stall struct {
 
 const (
 	wholePhase, latePhase, gatewayPhase, storePhase = "append", "driver late", "gateway", "store"
-	cpuGauge, stolenGauge                           = "cores", "stolen"
+	cpuGauge, stolenGauge, queuedGauge              = "cores", "stolen", "queued %"
 	// shownStalls, and shownSigns for each, fit a screen.
 	shownStalls, shownSigns = 12, 6
 )
@@ -104,6 +104,7 @@ var nodeColumns = []nodeColumn{
 	{cpuGauge, []string{"process_cpu_seconds_total"}, perSecond(1), 0.5},
 	{"collecting", []string{"go_cpu_classes_gc_total_cpu_seconds_total"}, perSecond(1), 0.1},
 	{stolenGauge, nil, perSecond(1), 0.3},
+	{queuedGauge, nil, perSecond(0.01), 5},
 	{"thread wait ms", []string{"go_sched_latencies_seconds"}, meanTime, 0.3},
 	{"stopped ms/s", []string{"go_sched_pauses_total_gc_seconds", "go_sched_pauses_total_other_seconds"}, perSecond(1e-3), 3},
 	{"faults/s", []string{"quarry_node_page_faults_total"}, perSecond(1), 3000},

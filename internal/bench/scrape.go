@@ -126,6 +126,9 @@ func (s scrape) addMachine() {
 		s.tallies[gauge{machineNode, cpuGauge}] = tally{sum: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ}
 		s.tallies[gauge{machineNode, stolenGauge}] = tally{sum: cpu.Steal}
 	}
+	if pressure, err := proc.PSIStatsForResource("cpu"); err == nil && pressure.Some != nil {
+		s.tallies[gauge{machineNode, queuedGauge}] = tally{sum: float64(pressure.Some.Total) / 1e6}
+	}
 }
 
 func (s scrape) addNodes(web *http.Client, nodes []client.Node) {

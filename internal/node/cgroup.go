@@ -36,14 +36,14 @@ func cgroupAllowance(logger *slog.Logger) allowance {
 
 // collectorLimit is for limitGarbage. It leaves a quarter of the allowance for the
 // program's code, its sockets' buffers and its dirty pages, which the cgroup counts too.
-func (a allowance) collectorLimit(role config.Role) func(usedBytes int64) int64 {
+func (a allowance) collectorLimit(role config.Role, hotImageBytes func() int64) func(usedBytes int64) int64 {
 	ceiling := int64(a - a/4)
 	return func(usedBytes int64) int64 {
 		switch role {
 		case config.Gateway:
 			return min(memoryLimit(usedBytes), ceiling)
 		case config.Meta:
-			return min(metaMemoryLimit(usedBytes), ceiling)
+			return min(metaMemoryLimit(usedBytes)+roomForHotFiles(hotImageBytes()), ceiling)
 		default:
 			return ceiling
 		}

@@ -11,10 +11,10 @@ import (
 func TestTheCollectorKeepsEveryRoleWithinItsCgroup(t *testing.T) {
 	for _, role := range []config.Role{config.Gateway, config.Meta, config.Store, config.Repacker} {
 		for _, used := range []int64{0, 700 << 20, 8 << 30} {
-			if limit := leastAllowance.collectorLimit(role)(used); limit >= int64(leastAllowance) {
+			if limit := leastAllowance.collectorLimit(role, func() int64 { return used })(used); limit >= int64(leastAllowance) {
 				t.Errorf("a %s that uses %d bytes collects at %d", role, used, limit)
 			}
-			if limit := noLimit.collectorLimit(role)(used); limit <= used {
+			if limit := noLimit.collectorLimit(role, func() int64 { return used })(used); limit <= used {
 				t.Errorf("without a limit, a %s that uses %d bytes collects at %d", role, used, limit)
 			}
 		}

@@ -44,6 +44,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	}
 	server.Register(n.Mux)
 	n.slow, n.timeline, n.rosterCache.Lender = server.Slow, server.Timeline, server
+	n.hotImageBytes = server.HotImageBytes
 	repairer := repair.New(n.checker(), server, w.Logger)
 	n.jobs = append(n.jobs, server.Run)
 	n.always(repairer.Run)

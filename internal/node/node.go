@@ -61,6 +61,8 @@ type Node struct {
 	markFolders func(version uint32) error
 	// jobs run for the node's life. One that returns an error ends the node.
 	jobs []func(context.Context) error
+	// hotImageBytes is set on a meta node.
+	hotImageBytes func() int64
 	// disk, slabLimit, slow and reporters add what a role has to say about itself.
 	disk      func() roster.Disk
 	slabLimit func() int64

@@ -90,14 +90,16 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		})
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {
-		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime, n.Config.Role, admission.Connections) })
+		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime, admission.Connections) })
 	}
 	if c.Role == config.Gateway {
 		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime) })
 	}
 	allowed := cgroupAllowance(logger)
 	n.eachLimit(allowed.fit)
-	n.always(func(ctx context.Context) { limitGarbage(ctx, n.Runtime, allowed.collectorLimit(c.Role)) })
+	n.always(func(ctx context.Context) {
+		limitGarbage(ctx, n.Runtime, allowed.collectorLimit(c.Role, n.hotImageBytes))
+	})
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "release", protocol.Release(), "speaks", n.Speaks)
 	return n.Run(ctx)
 }

@@ -88,6 +88,9 @@ func (s *slowLeader) coolsDown() bool {
 // LogTime returns how long a write to the Raft log has lately taken, or zero if that is not known yet.
 func (s *Server) LogTime() time.Duration { return s.host.LogTime() }
 
+// HotImageBytes is about the size of the images of all hot files.
+func (s *Server) HotImageBytes() int64 { return s.host.RewrittenBytes() }
+
 // placeLeaders hands each group to the replica that should lead it.
 func (s *Server) placeLeaders() {
 	current, statuses := s.client.Roster(), s.host.Status()

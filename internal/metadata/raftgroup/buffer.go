@@ -68,11 +68,16 @@ func (b *replicaBuffer) share() int {
 }
 
 // stretchedSegmentBytes is how far the log should grow until the next checkpoint, for what each of those writes anew.
-func (h *Host) stretchedSegmentBytes() (bytes int64) {
+func (h *Host) stretchedSegmentBytes() int64 {
+	return min(logPerRewritten*h.RewrittenBytes(), mostStretch*h.config.SegmentBytes)
+}
+
+// RewrittenBytes is about what the next checkpoint writes anew.
+func (h *Host) RewrittenBytes() (bytes int64) {
 	for _, g := range h.allGroups() {
-		bytes += logPerRewritten * int64(g.applier.buffer.backlog().Rewritten)
+		bytes += int64(g.applier.buffer.backlog().Rewritten)
 	}
-	return min(bytes, mostStretch*h.config.SegmentBytes)
+	return bytes
 }
 
 func (b *replicaBuffer) bytes() int { return b.Bytes() + b.backlog().Bytes }

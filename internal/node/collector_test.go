@@ -1,0 +1,47 @@
+package node
+
+import (
+	"math/rand/v2"
+	"runtime"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/task"
+)
+
+// The runtime returns memory when the goal falls by a tenth, and when the heap comes within a twentieth of the limit.
+func TestTheHeapsGoalNeverMakesTheRuntimeReturnMemoryUnderASteadyLoad(t *testing.T) {
+	const mib = 1 << 20
+	random := rand.New(rand.NewPCG(1, 2))
+	var goal heapGoal
+	limit, before := float64(metaMemoryLimit(0)+roomForHotFiles(1<<30)), 0.0
+	for second := range 1000 {
+		s := heapState{at: time.Duration(second) * time.Second, limitBytes: limit, cost: 0.3 * random.Float64()}
+		s.liveBytes, s.garbagePerSecond = float64(500+random.IntN(300))*mib, float64(20+random.IntN(200))*mib
+		headroom := goal.next(s)
+		if now := s.liveBytes + headroom; now < 0.95*before || now > 0.9*limit || headroom < 4*s.garbagePerSecond {
+			t.Fatalf("second %d: the goal went from %.0f to %.0f MiB with %+v", second, before/mib, now/mib, s)
+		}
+		before = s.liveBytes + headroom
+	}
+	if headroom := goal.next(heapState{at: time.Hour, liveBytes: 100 * mib, limitBytes: limit}); headroom != 50*mib {
+		t.Errorf("an idle node keeps %.0f MiB for garbage", headroom/mib)
+	}
+}
+
+func TestThePacerHearsOfEachCollection(t *testing.T) {
+	collected := task.NewSignal()
+	afterEachCollection(t.Context(), collected)
+	for heard := 0; heard < 3; {
+		runtime.GC()
+		if task.System().Wait(t.Context(), collected, 10*time.Millisecond) {
+			heard++
+		}
+	}
+}
+
+func TestAFewHotFilesLeaveAMetaNodesLimitAsItIs(t *testing.T) {
+	if few, many := roomForHotFiles(3<<20), roomForHotFiles(1<<40); few != 0 || many != 1<<30 {
+		t.Errorf("the room is %d for few, and %d for very many", few, many)
+	}
+}
