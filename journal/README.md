@@ -154,6 +154,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 
 - [backups](backup.md)
 - [the trash](trash.md)
+- [retention](retention.md)
 - [usage and quotas](quotas.md)
 - [the change feed](change-feed.md)
 - [the feed of a prefix](prefix-feed.md)

@@ -40,6 +40,8 @@ type cluster struct {
 	mayBeUpgraded bool
 	// gated is set in a run that begins with the former program, and trashing in one whose buckets get a trash.
 	gated, trashing bool
+	// retaining is set in a run with retentions.
+	retaining bool
 	// priming is set in one with a producer who is busy enough for a primer.
 	priming bool
 }

@@ -68,6 +68,9 @@ func (l *load) run() {
 	if l.trashing {
 		jobs = append(jobs, l.useTrash)
 	}
+	if l.retaining {
+		jobs = append(jobs, l.retainFiles)
+	}
 	if l.priming {
 		jobs = append(jobs, l.keepPriming)
 	}

@@ -44,6 +44,8 @@ const (
 	withAPrimer = `lost with a primer`
 	// Nor this, which sends one to TestOnTheGrid.
 	onTheGrid = `lost on the grid`
+	// Only TestRetention can find this.
+	brokenRetention = `got round the retention`
 	// Only TestTrash and TestUpgrading can find this.
 	wrongTrash = `the trash (lacks|has too much|keeps|gave back|does not give up)`
 )
@@ -55,6 +57,15 @@ func plantedBugs() []plantedBug {
 		}},
 		{"the trash takes a file's extents, but not their holds", lostBytes + `|no file is left|` + wrongTrash, []edit{
 			{"metadata/catalog/trash.go", "clearLayout(from)", ""},
+		}},
+		{"a rename replaces a retained file", brokenRetention, []edit{
+			{"metadata/catalog/transaction.go", "if s.mustKeep(e, link) {", "if false {"},
+		}},
+		{"a file expires within its retention", brokenRetention, []edit{
+			{"base/entry/lifetime.go", "e.retainedFrom(modifiedAt)", "0"},
+		}},
+		{"the roster forgets a retention that a shard has missed", brokenRetention, []edit{
+			{"metadata/roster/rules.go", ", Retention: rule.Retention}", "}"},
 		}},
 		{"the trash outlasts a file's expiry", wrongTrash, []edit{
 			{"base/entry/trash.go", "min(expiry, t.Until)", "t.Until"},
@@ -328,6 +339,8 @@ func TestPlantedBugs(t *testing.T) {
 				test = "TestWrongFolders$"
 			} else if strings.Contains(bug.caughtAs, withAPrimer) {
 				test = "TestPriming$"
+			} else if bug.caughtAs == brokenRetention {
+				test = "TestRetention$"
 			} else if strings.Contains(bug.caughtAs, wrongTrash) {
 				test = "TestTrash$"
 			} else if i >= len(plantedBugs())+len(plantedOutageBugs()) {

@@ -71,7 +71,7 @@ type answer struct {
 // refused reports whether the answer promises that nothing changed, and would
 // be the same if asked again at once.
 func (a answer) refused() bool {
-	return slices.ContainsFunc([]error{files.ErrNotFound, files.ErrExists, files.ErrConditionFailed, files.ErrExpiryInPast},
+	return slices.ContainsFunc([]error{files.ErrNotFound, files.ErrExists, files.ErrConditionFailed, files.ErrExpiryInPast, files.ErrRetained},
 		func(refusal error) bool { return errors.Is(a.err, refusal) })
 }
 

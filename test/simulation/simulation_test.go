@@ -144,6 +144,19 @@ func TestTrash(t *testing.T) {
 	}
 }
 
+func TestRetention(t *testing.T) {
+	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunRetaining)
+	wanted := []string{"held against a read", "held against an append", "a shard may have missed it", "ran out"}
+	for _, verb := range forbiddenVerbs {
+		wanted = append(wanted, "held against "+verb.String())
+	}
+	for _, what := range wanted {
+		if ran >= 20 && exercised["retention: "+what] == 0 {
+			t.Errorf("never exercised: retention: %s", what)
+		}
+	}
+}
+
 func TestGivenUpHistory(t *testing.T) {
 	count := seedsToRun()
 	if *seedCount == 0 {

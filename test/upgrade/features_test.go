@@ -68,6 +68,12 @@ func (a *archive) tryWhatIsNew() {
 		try("GET", "/v1/files/tried/?changes", "")
 		try("DELETE", "/v1/files/tried/link0", "")
 		try("PUT", "/v1/buckets/tried", `{"ignore_pipelines": true}`)
+		try("PUT", "/v1/buckets/retained", `{"rules": [{"prefix": "", "retain_seconds": 86400}]}`)
+		try("PUT", "/v1/files/retained/log", "line\n")
+		try("DELETE", "/v1/files/retained/log", "")
+		const dates = `"created": "2020-01-01T00:00:00Z", "modified": "2020-01-01T00:00:00Z"`
+		try("PUT", "/v1/files/tried/carried?import", `{"size": 1, "lifetime": {"retention_nanoseconds": 1000}, `+dates+"}\nx")
+		try("PUT", "/v1/files/tried/link1?import", `{"size": 6, "after": 5, "replace": true, `+dates+"}\nx")
 		try("PUT", "/v1/audit", `{"bucket": "indexed"}`)
 		try("DELETE", "/v1/files/tried/link1", "")
 		try("DELETE", "/v1/audit", "")

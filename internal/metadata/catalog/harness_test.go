@@ -142,10 +142,16 @@ func (h *harness) prepare(e *entry.Entry, extents []*entry.Extent, into *Slab) *
 func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	pointer := h.do(&Command_Lock{&Lock{Transaction: t.Id, Name: t.Destination}}).Pointer
 	decide := &Decide{Transaction: t.Id, MayReplace: t.MayReplace(), Displaced: pointer.GetGeneration(), Assembly: assembly, FollowsRules: true, RulesCheck: h.rulesCheck}
-	if pointer != nil && h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer, FollowsRules: true, RulesCheck: h.rulesCheck}}).Outcome == Outcome_OUTCOME_DONE {
-		decide.Replaced = pointer
+	var result *Result
+	if pointer != nil {
+		result = h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer, FollowsRules: true, RulesCheck: h.rulesCheck}})
+		if result.Outcome == Outcome_OUTCOME_DONE {
+			decide.Replaced = pointer
+		}
 	}
-	result := h.do(&Command_Decide{decide})
+	if result.GetOutcome() != Outcome_OUTCOME_RETAINED {
+		result = h.do(&Command_Decide{decide})
+	}
 	committed := h.do(&Command_Resolve{&Resolve{Transaction: t.Id, Abandon: true}}).Transaction
 	h.do(&Command_Thaw{&Thaw{Transaction: t.Id, Pointer: pointer, Committed: committed != nil}})
 	h.do(&Command_Unlock{&Unlock{Transaction: t.Id, Name: t.Destination, File: committed.GetSource().GetFile(), Displaced: committed.GetDisplaced()}})
