@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"cmp"
-	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/timeindex"
@@ -18,7 +17,7 @@ import (
 
 // replace makes laid extents, or a gap, of a range.
 func (l *layoutEditor) replace(e *entry.Entry, from, to int64, laid []*entry.Extent) {
-	w := l.chargedWindow(e, from, to)
+	w := l.chargedWindow(e, from, to, nil)
 	if w.to == to {
 		l.splice(e, w, laid)
 		return
@@ -34,9 +33,9 @@ func (l *layoutEditor) replace(e *entry.Entry, from, to int64, laid []*entry.Ext
 }
 
 // chargedWindow is a window on as much of a range as the log entry can afford.
-func (l *layoutEditor) chargedWindow(e *entry.Entry, from, to int64) window {
-	w := l.pages.window(e, from, to, l.allowance())
-	l.charge(len(w.inside))
+func (l *layoutEditor) chargedWindow(e *entry.Entry, from, to int64, visit func(*entry.Extent)) *window {
+	w := l.pages.window(e, from, to, l.allowance(), visit)
+	l.charge(int(w.overlapping.extents))
 	return w
 }
 
@@ -56,7 +55,7 @@ func (l *layoutEditor) resumeEdit(e *entry.Entry) { l.advance(e, load[Edit](l.r,
 // advance works on an edit until it is done, or the log entry's budget is used up.
 func (l *layoutEditor) advance(e *entry.Entry, edit *Edit) {
 	for edit.ClearFrom < edit.ClearTo && !l.exhausted() {
-		w := l.chargedWindow(e, edit.ClearFrom, edit.ClearTo)
+		w := l.chargedWindow(e, edit.ClearFrom, edit.ClearTo, nil)
 		l.splice(e, w, nil)
 		edit.ClearFrom = w.to
 	}
@@ -83,10 +82,10 @@ func (l *layoutEditor) move(e *entry.Entry, m *Move, times *timeindex.Cursor) {
 	// moveCost stands for the pages that are rewritten on both sides, however few extents move.
 	const moveCost = 16
 	source := editSource(e)
-	w := l.chargedWindow(source, m.From, m.To)
-	left, right := w.overhangs()
-	l.pages.rewrite(source, w, slices.Concat(left, right))
-	moved, end := clipped(w.inside, w.from, w.to), m.Offset+w.to-w.from
+	var moved []*entry.Extent
+	w := l.chargedWindow(source, m.From, m.To, func(x *entry.Extent) { moved = append(moved, x.CloneVT().Clip(m.From, m.To)) })
+	l.pages.rewrite(source, w, nil)
+	end := m.Offset + w.to - w.from
 	for _, x := range moved {
 		x.Offset += m.Offset - m.From
 	}
@@ -94,7 +93,7 @@ func (l *layoutEditor) move(e *entry.Entry, m *Move, times *timeindex.Cursor) {
 	if source.Id != e.Id {
 		l.holds.backRefs.reassign(moved, e.Id)
 	}
-	l.splice(e, l.chargedWindow(e, m.Offset, end), moved)
+	l.splice(e, l.chargedWindow(e, m.Offset, end, nil), moved)
 	l.charge(moveCost)
 	m.From, m.Offset = w.to, end
 }

@@ -51,16 +51,23 @@ func (t *holdTable) extend(slab uint64, until int64) {
 	}
 }
 
+// loss is what an extent counts for in its slab's hold.
+type loss struct {
+	slab          uint64
+	length, saved int64
+}
+
+func lossOf(x *entry.Extent) loss { return loss{x.Chunk.Slab, x.Length, x.SavedBytes()} }
+
 // loseBytes takes an extent's bytes out of its slab's hold, in the same commit that removes the extent.
-func (t *holdTable) loseBytes(x *entry.Extent) {
-	slab, saved := x.Chunk.Slab, x.SavedBytes()
-	hold := t.get(slab)
-	hold.LiveBytes -= x.Length
-	hold.SavedBytes -= saved
-	t.summary.SavedBytes -= saved
-	t.summary.GarbageBytes += x.Length - saved
+func (t *holdTable) loseBytes(x loss) {
+	slab, hold := x.slab, t.get(x.slab)
+	hold.LiveBytes -= x.length
+	hold.SavedBytes -= x.saved
+	t.summary.SavedBytes -= x.saved
+	t.summary.GarbageBytes += x.length - x.saved
 	if hold.Code.Striped() {
-		t.summary.StripedBytes -= x.Length - saved
+		t.summary.StripedBytes -= x.length - x.saved
 	}
 	t.records.put(slab, hold)
 	if hold.LiveBytes == 0 {

@@ -20,6 +20,9 @@ type hotFiles struct {
 	shard *Shard
 	// nodeLimits are zero in a shard that has no side files.
 	nodeLimits hot.Limits
+	names      rowNames
+	// touched keeps the compiler from leaving out the reads of prefetch.
+	touched uint64
 }
 
 func (h *hotFiles) openPart(folder *sidefile.Folder) (sidefile.Part, error) {

@@ -4,11 +4,13 @@ import (
 	"flag"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
+	"pgregory.net/rapid"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
@@ -221,6 +223,27 @@ func (r *hotRun) fill(m protoreflect.Message, field protoreflect.FieldDescriptor
 		}
 	}
 	m.Set(field, value)
+}
+
+func TestSkimmingFindsTheNamesOfRows(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var sent Batch
+		if err := sent.UnmarshalVT(batchOf(rapid.SliceOfN(rapid.Custom(drawAppend), 2, 12).Draw(t, "appends")...).Encode(protocol.Version)); err != nil {
+			t.Fatal(err)
+		}
+		for _, command := range sent.Commands {
+			if rows := command.GetAppends(); rows != nil {
+				var skimmed, names []string
+				rows.skimNames(nil, func(name []byte) { skimmed = append(skimmed, string(name)) })
+				for c := range rows.changes() {
+					names = append(names, c.Target.Name)
+				}
+				if !slices.Equal(skimmed, names) {
+					t.Fatalf("the rows have the names %q, and not %q", names, skimmed)
+				}
+			}
+		}
+	})
 }
 
 // BenchmarkSwap times the swap of a hot file's staged extents, which lie compressed in the slabs of four gateways.

@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"slices"
-	"sort"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/timeindex"
@@ -54,56 +53,28 @@ func (l *layoutEditor) lay(e *entry.Entry, offset int64, writer uint64, chunks [
 
 // layBehind is lay for chunks that come behind all of a file's extents. It stores them too, and allocates nothing.
 func (l *layoutEditor) layBehind(e *entry.Entry, offset int64, change *Change) {
+	var added tally
 	for _, c := range change.Chunks {
 		l.holds.take(change.Writer, c, e, offset)
 		x := &entry.Extent{Offset: offset, Length: c.Chunk.PlainLength(), Chunk: c.Chunk, WrittenAt: l.summary.Now}
-		countExtent(e, x, +1)
+		added.add(e, x)
 		l.pages.extend(e, []*entry.Extent{x})
 		offset += x.Length
 	}
+	added.countIn(e, +1)
 }
 
 // splice makes laid extents, or a gap, of a window's range. What an old extent has
 // outside the range stays, so the garbage is exactly the old references minus the
 // remaining ones.
-func (l *layoutEditor) splice(e *entry.Entry, w window, laid []*entry.Extent) {
-	for _, x := range w.inside {
-		if countExtent(e, x, -1); x.Offset < w.from || x.End() > w.to { // Clipping allocates.
-			x = x.Clip(w.from, w.to)
-		}
-		l.holds.loseBytes(x)
+func (l *layoutEditor) splice(e *entry.Entry, w *window, laid []*entry.Extent) {
+	for _, lost := range w.losses {
+		l.holds.loseBytes(lost)
 	}
-	left, right := w.overhangs()
-	inside := slices.Concat(left, laid, right)
-	countExtents(e, inside, +1)
-	l.countTrash(e, w.inside, -1)
-	l.countTrash(e, inside, +1)
-	l.pages.rewrite(e, w, inside)
-}
-
-// clipped returns the parts of some extents that lie in [from, to).
-func clipped(extents []*entry.Extent, from, to int64) (parts []*entry.Extent) {
-	first := sort.Search(len(extents), func(i int) bool { return extents[i].End() > from })
-	for _, x := range extents[first:] {
-		part := x.Clip(from, to)
-		if part == nil {
-			break
-		}
-		parts = append(parts, part)
-	}
-	return parts
-}
-
-func countExtents(e *entry.Entry, extents []*entry.Extent, sign int64) {
-	for _, x := range extents {
-		countExtent(e, x, sign)
-	}
-}
-
-func countExtent(e *entry.Entry, x *entry.Extent, sign int64) {
-	e.Extents += sign
-	if x.Chunk.Staged {
-		e.Progress.StagedExtents += sign
-		e.Progress.StagedBytes += sign * x.Length
-	}
+	var added tally
+	added.add(e, slices.Concat(w.left, laid, w.right)...)
+	w.overlapping.countIn(e, -1)
+	added.countIn(e, +1)
+	l.countTrash(e, added.trashBytes-w.overlapping.trashBytes)
+	l.pages.rewrite(e, w, laid)
 }

@@ -1,9 +1,10 @@
 package catalog
 
 import (
-	"encoding/binary"
+	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -28,6 +29,7 @@ type layoutPage struct {
 	*View
 	entry  *entry.Entry
 	answer *Answer
+	page   []byte
 	// room and bytes are how many more extents it may have, and how much those may take.
 	room, bytes int
 	// slabs are those of the extents, each once and in order, if listsSlabs is set.
@@ -35,21 +37,31 @@ type layoutPage struct {
 	slabs      []uint64
 }
 
+// gatheredPages are where answers are put together, so that each takes its memory once, and no more than it needs.
+var gatheredPages = sync.Pool{New: func() any { return new([]byte) }}
+
 func (p *layoutPage) fill() {
 	a, e := p.answer, p.entry
-	more := p.room > 0 && a.From < a.To
-	if more {
-		p.pages.scanEncoded(e, a.From, func(key, page []byte) bool {
-			more = p.addPage(key, page)
-			return more
-		})
+	if p.room <= 0 || a.From >= a.To {
+		return
 	}
+	gathered, more := gatheredPages.Get().(*[]byte), true
+	defer gatheredPages.Put(gathered)
+	p.page = (*gathered)[:0]
+	p.pages.scanEncoded(e, a.From, func(key, page []byte) bool {
+		more = p.addPage(key, page)
+		return more
+	})
 	if more && a.To > e.LastPageFrom {
 		p.addPage(entrySpace.key(e.Id), e.LastPage)
 	}
 	slices.Sort(p.slabs)
-	if p.slabs = slices.Compact(p.slabs); !p.paged && len(a.ExtentPage) > 0 {
-		a.Extents, a.ExtentPage = decodePage(entrySpace.key(e.Id), a.ExtentPage, nil), nil
+	switch *gathered, p.slabs = p.page, slices.Compact(p.slabs); {
+	case len(p.page) == 0:
+	case p.paged:
+		a.ExtentPage = bytes.Clone(p.page)
+	default:
+		a.Extents = decodePage(entrySpace.key(e.Id), p.page)
 	}
 }
 
@@ -78,13 +90,12 @@ func (p *layoutPage) add(key, encoded []byte, x skimmedExtent) {
 	if !p.keptTimesAt(x.writtenAt) {
 		encoded = appendEncoded(nil, p.widened(p.entry, decode[entry.Extent](key, encoded)))
 	}
-	page := p.answer.ExtentPage
-	if needed := len(encoded) + binary.MaxVarintLen64; cap(page)-len(page) < needed { // To let append grow it would leave five times its size as garbage.
-		page = slices.Grow(page, len(page)+needed)
-	}
-	p.answer.ExtentPage = protowire.AppendBytes(protowire.AppendTag(page, extentsField, protowire.BytesType), encoded)
+	p.page = protowire.AppendBytes(protowire.AppendTag(p.page, extentsField, protowire.BytesType), encoded)
 	if p.room, p.bytes = p.room-1, p.bytes-len(encoded); p.listsSlabs {
-		p.slabs = append(p.slabs, protocol.Find(x.chunk, slabField).Value)
+		const lately = 8 // A file's appends lie in the few slabs that are open at a time.
+		if slab := protocol.Find(x.chunk, slabField).Value; !slices.Contains(p.slabs[max(len(p.slabs)-lately, 0):], slab) {
+			p.slabs = append(p.slabs, slab)
+		}
 	}
 }
 
@@ -117,7 +128,7 @@ func UnpackAll(answers []*Answer) (err error) {
 		if len(a.GetExtentPage()) == 0 {
 			continue
 		}
-		if a.Extents, err = parsePage(a.ExtentPage, nil); err != nil {
+		if a.Extents, err = parsePage(a.ExtentPage); err != nil {
 			return fmt.Errorf("decode a layout: %w", err)
 		}
 		a.ExtentPage = nil

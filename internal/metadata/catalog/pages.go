@@ -1,8 +1,8 @@
 package catalog
 
 import (
+	"encoding/binary"
 	"io"
-	"slices"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
@@ -15,14 +15,22 @@ import (
 // file is read, repacked and deleted without a scan.
 type pageTable struct {
 	*core
-	// memory is set while the extents that are decoded are needed only for the present command.
-	memory *extentMemory
+	// These are buffers.
+	spare  *decodedExtent
+	losses []loss
+	key    []byte
+}
+
+// pageKey returns a key that is valid until the next call.
+func (t *pageTable) pageKey(e *entry.Entry, end int64) []byte {
+	t.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(pageSpace.appendKey(t.key[:0], e.Id), e.Layout), uint64(end))
+	return t.key
 }
 
 // scan visits a layout's closed pages that reach past an offset, in order. The scan ends with
 // the last of them, so that it does not step over the deleted keys that a truncation has left.
 func (t *pageTable) scan(e *entry.Entry, from int64, visit func(end int64, extents []*entry.Extent) bool) {
-	t.scanEncoded(e, from, func(key, page []byte) bool { return visit(int64(number(key, 2)), decodePage(key, page, t.memory)) })
+	t.scanEncoded(e, from, func(key, page []byte) bool { return visit(int64(number(key, 2)), decodePage(key, page)) })
 }
 
 func (t *pageTable) scanEncoded(e *entry.Entry, from int64, visit func(key, page []byte) bool) {
@@ -37,7 +45,7 @@ func detached(file, layout uint64) *entry.Entry {
 }
 
 func (t *pageTable) lastPage(e *entry.Entry) []*entry.Extent {
-	return decodePage(entrySpace.key(e.Id), e.LastPage, t.memory)
+	return decodePage(entrySpace.key(e.Id), e.LastPage)
 }
 
 // scanExtents visits the extents that overlap [from, to), in order.
@@ -59,72 +67,6 @@ func (t *pageTable) scanExtents(e *entry.Entry, from, to int64, visit func(*entr
 	}
 }
 
-// window is the extents of some neighbouring pages, decoded to be changed.
-type window struct {
-	from, to int64
-	// pageEnds are the keys of the closed pages among them.
-	pageEnds []int64
-	// inside are the extents that overlap [from, to).
-	before, inside, after []*entry.Extent
-}
-
-// window reads the pages that a change to [from, to) would rewrite. It stops after the page
-// in which it has found more than limit extents of that range. The window may then end before to.
-func (t *pageTable) window(e *entry.Entry, from, to int64, limit int) window {
-	w := window{from: from, to: to}
-	var extents []*entry.Extent
-	first := 0
-	add := func(page []*entry.Extent) {
-		for extents = append(extents, page...); first < len(extents) && extents[first].End() <= from; {
-			first++
-		}
-	}
-	t.scan(e, from, func(end int64, page []*entry.Extent) bool {
-		w.pageEnds = append(w.pageEnds, end)
-		if add(page); len(extents)-first > limit {
-			w.to = min(to, end)
-		}
-		return end < w.to
-	})
-	if w.to > e.LastPageFrom {
-		add(t.lastPage(e))
-	}
-	last := len(extents)
-	for last > first && extents[last-1].Offset >= w.to {
-		last--
-	}
-	w.before, w.inside, w.after = extents[:first], extents[first:last], extents[last:]
-	return w
-}
-
-// overhangs returns what the extents inside a window have to the left and to the right of its range.
-func (w window) overhangs() (left, right []*entry.Extent) {
-	return clipped(w.inside, 0, w.from), clipped(w.inside, w.to, entry.MaxSize)
-}
-
-// rewrite stores a window again, with other extents in place of those inside it.
-func (t *pageTable) rewrite(e *entry.Entry, w window, inside []*entry.Extent) {
-	for _, end := range w.pageEnds {
-		t.w.Delete(pageKey(e.Id, e.Layout, end))
-	}
-	extents := slices.Concat(w.before, inside, w.after)
-	if w.to > e.LastPageFrom {
-		e.LastPage, e.LastPageFrom = nil, min(e.LastPageFrom, w.from)
-		if len(extents) > 0 {
-			e.LastPageFrom = min(e.LastPageFrom, extents[0].Offset)
-		}
-		t.extend(e, extents)
-		return
-	}
-	var page []byte
-	for i, x := range extents {
-		if page = appendExtent(page, x); len(page) >= t.Limits.PageBytes || i == len(extents)-1 {
-			t.w.Set(pageKey(e.Id, e.Layout, x.End()), page)
-			page = page[:0]
-		}
-	}
-}
-
 // extend adds extents behind all others.
 func (t *pageTable) extend(e *entry.Entry, extents []*entry.Extent) {
 	for _, x := range extents {
@@ -139,7 +81,7 @@ const usualExtentBytes = 96
 
 // closeLast moves the last page, whose extents stop at or before end, out of the entry.
 func (t *pageTable) closeLast(e *entry.Entry, end int64) {
-	t.w.Give(pageKey(e.Id, e.Layout, end), e.LastPage)
+	t.w.Give(t.pageKey(e, end), e.LastPage)
 	e.LastPage, e.LastPageFrom = make([]byte, 0, t.Limits.PageBytes+usualExtentBytes), end
 }
 
@@ -167,8 +109,8 @@ func appendExtent(page []byte, x *entry.Extent) []byte {
 // extentsField is the number of ExtentPage.extents.
 const extentsField protowire.Number = 1
 
-func decodePage(key, page []byte, from *extentMemory) []*entry.Extent {
-	extents, err := parsePage(page, from)
+func decodePage(key, page []byte) []*entry.Extent {
+	extents, err := parsePage(page)
 	if err != nil {
 		damaged(key, err)
 	}
@@ -187,13 +129,13 @@ func countPage(page []byte) (count int, err error) {
 	return count, nil
 }
 
-// parsePage takes the memory of all its extents at once. That is new memory if from is nil.
-func parsePage(page []byte, from *extentMemory) ([]*entry.Extent, error) {
+// parsePage takes the memory of all its extents at once.
+func parsePage(page []byte) ([]*entry.Extent, error) {
 	count, err := countPage(page)
 	if err != nil {
 		return nil, err
 	}
-	extents, memory := make([]*entry.Extent, 0, count), from.take(count)
+	extents, memory := make([]*entry.Extent, 0, count), make([]decodedExtent, count)
 	for field := range protocol.Fields(page) {
 		m := &memory[len(extents)]
 		extents = append(extents, &m.extent)

@@ -194,14 +194,17 @@ func (x *receiptIndex) pages(key []byte) iter.Seq2[*indexLayer, receiptPage] {
 	}
 }
 
-// prefetch touches the slots at which a key's probing starts. It does not wait for them, so the cache
-// misses of many keys overlap. Probing one layer after another would wait for each.
-func (x *receiptIndex) prefetch(key []byte) {
-	hash := xxhash.Sum64(key)
+// prefetch touches the slots at which the probing for some hashes starts. The loop is short, so the cache
+// misses of many overlap. Probing one layer after another would wait for each.
+func (x *receiptIndex) prefetch(hashes []uint64) {
+	touched := x.touched
 	for _, l := range x.layers {
-		slot, _ := l.place(hash)
-		x.touched |= l.slots[slot] | l.slots[min(slot+usualProbe, len(l.slots)-1)]
+		for _, hash := range hashes {
+			slot, _ := l.place(hash)
+			touched |= l.slots[slot] | l.slots[min(slot+usualProbe, len(l.slots)-1)]
+		}
 	}
+	x.touched = touched
 }
 
 func (x *receiptIndex) dropBefore(period uint32) (hadFiles bool) {

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 )
 
 // Across layers of the index, periods, far-apart log entries and a restart, every key
@@ -84,14 +86,16 @@ func BenchmarkReceiptIndex(b *testing.B) {
 	const shards, keysAnEntry, entriesAPeriod = 16, 16, 42_000
 	var indexes [shards]receiptIndex
 	var keys [keysAnEntry][KeyBytes]byte
+	var hashes [keysAnEntry]uint64
 	entries := uint64(0)
 	applyEntry := func() {
 		x, index := &indexes[entries%shards], entries/shards
 		page := receiptPage{uint32(index / entriesAPeriod), index}
 		for i := range keys {
 			binary.LittleEndian.PutUint64(keys[i][:], entries*keysAnEntry+uint64(i))
-			x.prefetch(keys[i][:])
+			hashes[i] = xxhash.Sum64(keys[i][:])
 		}
+		x.prefetch(hashes[:])
 		for i := range keys {
 			for range x.pages(keys[i][:]) {
 				continue

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/metadata/catalog/hot"
 )
 
 // The appends that a gateway sends together differ in little but their names, keys, times and places in a slab.
@@ -106,9 +107,25 @@ func appendRow(row []byte, last, c *Change) []byte {
 }
 
 // changes yields one change for each result, and nil from a malformed row on. It uses First up, by making it into each in turn.
-func (a *Appends) changes() iter.Seq[*Change] {
+func (a *Appends) changes() iter.Seq[*Change] { return a.changesNamed(&rowNames{}) }
+
+// rowNames puts the names of rows together. Those that the table knows, unless it is nil, take no new memory.
+type rowNames struct {
+	table  *hot.Table
+	buffer []byte
+}
+
+func (n *rowNames) join(beginning string, ending []byte) string {
+	n.buffer = append(append(n.buffer[:0], beginning...), ending...)
+	if name, known := n.table.Intern(n.buffer); known {
+		return name
+	}
+	return string(n.buffer)
+}
+
+func (a *Appends) changesNamed(names *rowNames) iter.Seq[*Change] {
 	return func(yield func(*Change) bool) {
-		c, rows := a.GetFirst(), rowReader{rest: a.GetRows(), short: a.GetShort(), wishes: a.GetWishes()}
+		c, rows := a.GetFirst(), rowReader{rest: a.GetRows(), short: a.GetShort(), wishes: a.GetWishes(), names: names}
 		if a.GetHasPlainLengths() || rows.short {
 			rows.blocks = &entry.Compression{PlainEnds: []uint32{0}, StoredEnds: []uint32{0}}
 		}
@@ -130,6 +147,7 @@ func (a *Appends) changes() iter.Seq[*Change] {
 type rowReader struct {
 	rest      []byte
 	malformed bool
+	names     *rowNames
 	// blocks serves each compressed chunk in turn, if the rows have plain lengths.
 	blocks *entry.Compression
 	// Short rows have the last one's form, and the wishes that are still to come.
@@ -164,7 +182,7 @@ func (r *rowReader) readInto(c *Change) bool {
 func (r *rowReader) readName(t *Target) {
 	stay, ending := r.uvarint(), r.bytes(r.uvarint())
 	if r.malformed = r.malformed || stay > uint64(min(len(t.Name), mostStayingBytes)); !r.malformed {
-		t.Name = t.Name[:stay] + string(ending)
+		t.Name = r.names.join(t.Name[:stay], ending)
 	}
 }
 

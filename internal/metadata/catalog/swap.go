@@ -1,26 +1,26 @@
 package catalog
 
-import (
-	"slices"
+import "fernhill.example/quarry/internal/base/entry"
 
-	"fernhill.example/quarry/internal/base/entry"
-)
-
-// compare recomputes a swap's digest. It returns the entry and the window on the
-// range, and a refusal if any input has changed, or if the range has over limit extents.
-func (s *state) compare(c *Swap, limit int) (*entry.Entry, window, *Result) {
+// compare recomputes a swap's digest. It returns the entry and the window on the range, and a refusal
+// if any input has changed, or if the range has over limit extents. visit is as for the window.
+func (s *state) compare(c *Swap, limit int, visit func(*entry.Extent)) (*entry.Entry, *window, *Result) {
 	e := s.entries.live(c.File)
 	if e == nil {
-		return nil, window{}, inputsChanged(entry.InputFile)
+		return nil, &window{}, inputsChanged(entry.InputFile)
 	}
 	if e.EditPending() {
-		return e, window{}, inputsChanged(entry.InputExtents) // No repacker has seen this version.
+		return e, &window{}, inputsChanged(entry.InputExtents) // No repacker has seen this version.
 	}
-	w := s.pages.window(e, max(c.From, 0), c.To, limit)
+	digester := entry.NewDigester()
+	w := s.pages.window(e, max(c.From, 0), c.To, limit, func(x *entry.Extent) {
+		digester.Add([]*entry.Extent{x})
+		visit(x)
+	})
 	if w.to < c.To && limit < MaxPage {
 		return e, w, ended(Outcome_OUTCOME_BUSY)
 	}
-	input, changed := entry.DigestOf(e, c.To, w.inside).Changed(c.Digest)
+	input, changed := digester.Sum(e, c.To).Changed(c.Digest)
 	switch {
 	case !changed && w.to == c.To:
 		return e, w, nil
@@ -50,21 +50,21 @@ func (s *Shard) swap(c *Swap) *Result {
 	if s.exhausted() {
 		limit = s.Limits.FreeExtents
 	}
-	s.pages.borrowMemory()
-	defer s.pages.returnMemory()
-	e, w, refusal := s.compare(c, limit)
-	extents := w.inside
-	s.charge(len(extents))
-	first := func(x *entry.Extent) bool { return x.Chunk.EqualVT(c.Chunks[0].Chunk) }
+	from, to, writtenAt, made := int64(entry.MaxSize), int64(0), int64(0), false
+	e, w, refusal := s.compare(c, limit, func(x *entry.Extent) {
+		from, to, writtenAt = min(from, x.Offset), x.End(), max(writtenAt, x.WrittenAt)
+		made = made || x.Chunk.EqualVT(c.Chunks[0].Chunk)
+	})
+	s.charge(int(w.overlapping.extents))
 	switch {
-	case slices.ContainsFunc(extents, first):
+	case made:
 		return &Result{} // A repeat of a swap that was made.
 	case refusal != nil:
 		if refusal.Outcome == Outcome_OUTCOME_INPUTS_CHANGED {
 			s.repacks.countRefusal(refusal.ChangedInput)
 		}
 		return refusal
-	case len(extents) == 0 || extents[0].Offset > c.From || extents[len(extents)-1].End() < c.To: // It may cut an extent, but not end in a hole.
+	case w.overlapping.extents == 0 || from > c.From || to < c.To: // It may cut an extent, but not end in a hole.
 		return ended(Outcome_OUTCOME_MALFORMED)
 	case c.Until < e.Horizon:
 		return ended(Outcome_OUTCOME_SHORT_LIVED)
@@ -72,10 +72,6 @@ func (s *Shard) swap(c *Swap) *Result {
 		return ended(Outcome_OUTCOME_FENCED)
 	case s.summary.RepackPaused && !c.Requested:
 		return ended(Outcome_OUTCOME_PAUSED)
-	}
-	var writtenAt int64
-	for _, x := range extents {
-		writtenAt = max(writtenAt, x.WrittenAt)
 	}
 	s.layouts.splice(e, w, s.layouts.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
 	s.repacks.noteCode(e, c.Chunks[0].Chunk.Code)
@@ -91,7 +87,7 @@ func (v *View) check(c *Swap) *Answer {
 	if v.untouched(c) {
 		return &Answer{}
 	}
-	_, _, refusal := v.compare(c, MaxPage)
+	_, _, refusal := v.compare(c, MaxPage, func(*entry.Extent) {})
 	return &Answer{Result: refusal}
 }
 

@@ -164,7 +164,9 @@ func (l *layoutEditor) handOver(from, to *entry.Entry) {
 	if from.LastPageFrom == 0 {
 		extents := l.pages.lastPage(to)
 		l.holds.backRefs.reassign(extents, to.Id)
-		l.countTrash(to, extents, +1)
+		var handed tally
+		handed.add(to, extents...)
+		l.countTrash(to, handed.trashBytes)
 		clearLayout(from)
 		return
 	}
@@ -188,15 +190,16 @@ func (t *backRefTable) reassign(extents []*entry.Extent, file uint64) {
 	}
 }
 
-// countTrash keeps the sum of what purging would free, as a file in the trash gains or loses extents.
-func (c *core) countTrash(e *entry.Entry, extents []*entry.Extent, sign int64) {
-	if e.Trashed == nil {
-		return
+// countTrash keeps the sum of what purging would free, as a file in the trash gains or loses so many stored bytes.
+func (c *core) countTrash(e *entry.Entry, storedBytes int64) {
+	if e.Trashed != nil {
+		e.Trashed.StoredBytes += storedBytes
+		c.summary.TrashBytes += storedBytes
 	}
-	for _, x := range extents {
-		code := x.Chunk.Code
-		stored := sign * code.Share(x.Length-x.SavedBytes()) * int64(code.Width())
-		e.Trashed.StoredBytes += stored
-		c.summary.TrashBytes += stored
-	}
+}
+
+// storedBytesOf is what all copies or parts of an extent take.
+func storedBytesOf(x *entry.Extent) int64 {
+	code := x.Chunk.Code
+	return code.Share(x.Length-x.SavedBytes()) * int64(code.Width())
 }

@@ -96,7 +96,7 @@ func (l *layoutEditor) sweepDropped(key []byte, limit int) (swept int) {
 	file, layout, from := number(key, 0), number(key, 1), l.loadOffset(key)
 	l.pages.scan(detached(file, layout), from, func(end int64, extents []*entry.Extent) bool {
 		for _, x := range extents {
-			l.holds.loseBytes(x)
+			l.holds.loseBytes(lossOf(x))
 		}
 		l.w.Delete(pageKey(file, layout, end))
 		from, swept = end, swept+len(extents)

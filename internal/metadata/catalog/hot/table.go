@@ -46,9 +46,7 @@ type Table struct {
 	snapshots []*Snapshot
 
 	// byName has the files whose names are known to be bound to them, and to nothing more.
-	byName map[string]*file
-	// named is the one of those that was found last. A command asks for the same name again and again.
-	named *file
+	byName nameIndex
 	// recent spares most lookups the map's cache misses. A file is wanted again and again until the next Commit.
 	recent [1 << recentBits]*file
 	// changed are those that the next Commit publishes.
@@ -57,9 +55,10 @@ type Table struct {
 	checks []check
 	bytes  int
 	// These are buffers.
-	key     []byte
-	encoder encoder
-	writer  Writer
+	expected []nameSlot
+	key      []byte
+	encoder  encoder
+	writer   Writer
 }
 
 // version is a hot file as a commit has left it.
