@@ -100,7 +100,7 @@ func (b *Buffer) freezeIfWanted() {
 		return
 	}
 	if b.freezeWanted = false; b.frozen == nil && b.young.size() > 0 {
-		b.frozen, b.young = b.young, newLayer(b.young.kindAt)
+		b.frozen, b.young = b.young, b.young.next()
 		if b.companion != nil {
 			b.frozenBeside = b.companion.Freeze()
 		}

@@ -37,7 +37,9 @@ type layer struct {
 	unordered map[byte][]int32
 	kindAt    int
 
+	// versions gets room for the expected number once a few have come.
 	versions []version
+	expected int
 	ranges   []deletedRange
 
 	writing, committed uint64
@@ -80,6 +82,13 @@ func newLayer(kindAt int) *layer {
 		unordered: map[byte][]int32{}, kindAt: kindAt, writing: 1,
 		ordered: btree.NewG(degree, func(a, b orderedKey) bool { return bytes.Compare(a.key, b.key) < 0 }),
 	}
+}
+
+// next returns an empty layer that has room for as many versions, and a few more. Growing the list would take longer than filling it.
+func (l *layer) next() *layer {
+	next := newLayer(l.kindAt)
+	next.expected = len(l.versions) + len(l.versions)/8
+	return next
 }
 
 func (l *layer) size() int { return int(l.bytes.Load()) }
@@ -147,9 +156,13 @@ func (l *layer) replace(newest int32, value []byte, exists bool) {
 
 // addVersion doubles the list when it must. To let append grow it would leave five times its size as garbage.
 func (l *layer) addVersion(v version) (place int32) {
-	const versionBytes = 64
+	const versionBytes, fewVersions = 64, 256
 	if l.bytes.Add(versionBytes); len(l.versions) == cap(l.versions) {
-		l.versions = slices.Grow(l.versions, len(l.versions)+1)
+		more := len(l.versions) + 1
+		if more > fewVersions {
+			more = max(more, l.expected-len(l.versions))
+		}
+		l.versions = slices.Grow(l.versions, more)
 	}
 	l.versions = append(l.versions, v)
 	return int32(len(l.versions) - 1)

@@ -117,10 +117,7 @@ type pebbleStore struct {
 	db *pebble.DB
 }
 
-func (p *pebbleStore) NewBatch() Batch {
-	batch := p.db.NewIndexedBatch()
-	return pebbleBatch{pebbleReader{batch, p.compactor}, batch}
-}
+func (p *pebbleStore) NewBatch() Batch { return &pebbleBatch{store: p, batch: p.db.NewBatch()} }
 
 func (p *pebbleStore) NewSnapshot() Snapshot {
 	return pebbleSnapshot{pebbleReader{p.db.NewSnapshot(), p.compactor}}
@@ -137,22 +134,41 @@ type pebbleSnapshot struct{ pebbleReader }
 
 func (p pebbleSnapshot) Close() { must(p.reader.Close()) }
 
+// pebbleBatch has no index until it is read, as nobody reads the large batch of a drain.
 type pebbleBatch struct {
-	pebbleReader
+	store *pebbleStore
 	batch *pebble.Batch
 }
 
-func (p pebbleBatch) Set(key, value []byte) { must(p.batch.Set(key, value, nil)) }
+func (p *pebbleBatch) reader() pebbleReader {
+	if written := p.batch; !written.Indexed() {
+		p.batch = p.store.db.NewIndexedBatch()
+		must(errors.Join(p.batch.Apply(written, nil), written.Close()))
+	}
+	return pebbleReader{p.batch, p.store.compactor}
+}
 
-func (p pebbleBatch) Delete(key []byte) { must(p.batch.Delete(key, nil)) }
+func (p *pebbleBatch) Get(key []byte, use func(value []byte)) bool { return p.reader().Get(key, use) }
 
-func (p pebbleBatch) DeleteRange(from, to []byte) {
+func (p *pebbleBatch) Scan(from, to []byte, visit func(key, value []byte) bool) {
+	p.reader().Scan(from, to, visit)
+}
+
+func (p *pebbleBatch) SkipScan(from, to []byte, visit func(key, value []byte) ([]byte, bool)) {
+	p.reader().SkipScan(from, to, visit)
+}
+
+func (p *pebbleBatch) Set(key, value []byte) { must(p.batch.Set(key, value, nil)) }
+
+func (p *pebbleBatch) Delete(key []byte) { must(p.batch.Delete(key, nil)) }
+
+func (p *pebbleBatch) DeleteRange(from, to []byte) {
 	if bytes.Compare(from, to) < 0 {
 		must(p.batch.DeleteRange(from, to, nil))
 	}
 }
 
-func (p pebbleBatch) Commit() {
+func (p *pebbleBatch) Commit() {
 	must(p.batch.Commit(pebble.NoSync))
 	must(p.batch.Close())
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"sync"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -45,8 +46,16 @@ func (f *File) checksum(offset int64, block []byte) uint64 {
 	return xxhash.Sum64(block) ^ f.id ^ uint64(offset)
 }
 
+// writeBuffer has room for a large block beyond ioBytes.
+type writeBuffer = [2 * ioBytes]byte
+
+var writeBuffers = sync.Pool{New: func() any { return new(writeBuffer) }}
+
 // Append adds a block, and copies it.
 func (f *File) Append(block []byte) error {
+	if f.unwritten == nil {
+		f.unwritten = writeBuffers.Get().(*writeBuffer)[:0]
+	}
 	f.unwritten = append(binary.LittleEndian.AppendUint32(f.unwritten, uint32(len(block))), block...)
 	f.unwritten = binary.LittleEndian.AppendUint64(f.unwritten, f.checksum(f.bytes, block))
 	f.bytes, f.unsynced = f.bytes+int64(lengthBytes+len(block)+checksumBytes), true
@@ -80,6 +89,7 @@ func (f *File) sync() error {
 	if err := f.Flush(); err != nil {
 		return err
 	}
+	writeBuffers.Put((*writeBuffer)(f.unwritten[:len(writeBuffer{})]))
 	f.unwritten, f.unsynced = nil, false
 	return f.file.Sync()
 }
