@@ -79,6 +79,10 @@ func (p *pacer) pace(requests int) time.Duration {
 	}
 	pace := p.at(load, p.writeTime.Value())
 	grid := gridFor(pace)
+	if p.gateways() <= 1 && load >= crowdedLoad { // It has nobody to meet, but reads and repacks can share its rounds if the leader knows their beat.
+		p.grid.Store(int64(pace))
+		return pace
+	}
 	if p.gateways() <= 1 || grid == 0 {
 		p.grid.Store(0)
 		return pace

@@ -39,6 +39,8 @@ const (
 	longestRound = 10 * time.Millisecond
 	// companyWait is how long a commit on the grid waits for those that were announced with it.
 	companyWait = 1500 * time.Microsecond
+	// After a round with manyReaders, no read of the next beat has a question of its own. Few of them could gain by that.
+	manyReaders = 4
 	// mostWaitingBytes bounds the commands that wait for a round.
 	mostWaitingBytes = 64 << 20
 )
@@ -79,7 +81,7 @@ type Rounds[R any] struct {
 	announcements
 	waiting      []Proposal[R]
 	waitingBytes int
-	// readers begin with the next round. The last that did not wait for one came at loneReadAt.
+	// readers begin with the next round. The next that need not wait for one comes a beat after loneReadAt.
 	readers    []func()
 	loneReadAt time.Duration
 	// firstAt is when the first of all those came. The first that is on the grid came at beatCameAt, and has the notice beat.
@@ -126,7 +128,7 @@ func (r *Rounds[R]) Add(proposals []Proposal[R]) bool {
 	return true
 }
 
-// Turn is a read's. One read in each beat goes at once, so that a few readers, or one that asks again and again, do not wait.
+// Turn is a read's. Unless reads are many, one in each beat goes at once, so that a few readers, or one that asks again and again, do not wait.
 func (r *Rounds[R]) Turn(begin func()) {
 	r.mu.Lock()
 	now := r.rt.Elapsed()
@@ -163,6 +165,9 @@ func (r *Rounds[R]) advance() {
 		return
 	}
 	round, readers, leftAt := r.takeRound(now), r.readers, &now
+	if len(readers) >= manyReaders {
+		r.loneReadAt = now + r.lastOnGrid.grid/2
+	}
 	if r.readers = nil; len(round) > 0 {
 		r.underWay = append(r.underWay, leftAt)
 	}

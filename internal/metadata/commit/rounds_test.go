@@ -146,7 +146,7 @@ func (s *stage) beat(reads int) {
 
 func TestTheBatchesOfOneBeatShareARoundAndACheckWithManyReads(t *testing.T) {
 	s := play(t, 1, 0, func(s *stage) { s.beat(10) })
-	if s.roundCount != testBeats || len(s.checks) > testBeats+testGateways || s.unchecked > 0 || s.flushes > 2*testBeats+2 {
+	if s.roundCount != testBeats || len(s.checks) > testBeats+testGateways || s.unchecked > 0 || s.flushes > testBeats+testBeats/4 {
 		t.Errorf("%d beats took %d rounds, %d checks and %d flushes, and %d left unchecked", testBeats, s.roundCount, len(s.checks), s.flushes, s.unchecked)
 	}
 }
