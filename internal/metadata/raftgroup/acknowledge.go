@@ -117,7 +117,7 @@ func (l *leadership) limit(f *follower, reached func(*follower) uint64) uint64 {
 
 func (l *leadership) showAppended(node uint64, f *follower, index uint64) {
 	f.appendedShown = max(f.appendedShown, index)
-	l.step(toRaftMessage(node, l.self, &Message{Type: int32(raftpb.MsgAppResp), Term: l.term, Index: index}))
+	l.step(newAcknowledgement(node, l.self, l.term, index))
 }
 
 func (l *leadership) showRead(node uint64, f *follower, reads uint64) {

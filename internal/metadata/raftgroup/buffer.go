@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -10,7 +11,7 @@ import (
 	"fernhill.example/quarry/internal/base/sidefile"
 )
 
-// A replica under a steady load writes the same records again and again, though the log makes them durable. And its store must never be ahead of
+// On a host under a steady load, a replica writes the same records again and again, though the log makes them durable. And its store must never be ahead of
 // its side files. So all its batches go into a buffer in memory, which views read too. Under such a load, that is drained into the store at each
 // checkpoint, and when it has used up its share of the host's memory. Otherwise it is drained with each batch, unless that would cost an fsync.
 const (
@@ -43,13 +44,18 @@ type replicaBuffer struct {
 	// sides is nil until the replica has a machine.
 	sides atomic.Pointer[sideFiles]
 
-	// These are moments. The load counts as steady until the first. The last drain ended at the second. One
-	// has been going on since the third, unless that is zero.
-	steadyUntil, drainedAt, drainingSince atomic.Int64
+	// These are moments. The last drain ended at the first. One has been going on since the second, unless that is zero.
+	drainedAt, drainingSince atomic.Int64
+}
 
-	// The applier counts the bytes of commands that it has applied since windowBegan.
+// hostLoad counts the bytes of commands that all replicas have applied since windowBegan. They share the log, and so its checkpoints.
+// If each went by its own load, many shards would all keep saving their side files, though together they are busy.
+type hostLoad struct {
+	mu          sync.Mutex
 	windowBegan time.Duration
 	windowBytes int64
+	// steadyUntil is the moment until which the load counts as steady.
+	steadyUntil atomic.Int64
 }
 
 func newReplicaBuffer(h *Host) *replicaBuffer {
@@ -59,7 +65,7 @@ func newReplicaBuffer(h *Host) *replicaBuffer {
 func (b *replicaBuffer) backlog() sidefile.Backlog { return b.sides.Load().backlog() }
 
 func (b *replicaBuffer) steady() bool {
-	return b.host.rt.Elapsed() < time.Duration(b.steadyUntil.Load())
+	return b.host.rt.Elapsed() < time.Duration(b.host.load.steadyUntil.Load())
 }
 
 // share is how much the buffer may hold before it is due.
@@ -87,7 +93,7 @@ func (b *replicaBuffer) full() bool { return b.bytes()+skippedKeyBytes*b.Skipped
 // noteWriteBack follows each commit, of so many bytes of commands.
 func (b *replicaBuffer) noteWriteBack(commandBytes int) {
 	now := b.host.rt.Elapsed()
-	b.noteLoad(commandBytes, now)
+	b.host.load.note(commandBytes, now, b.host.config.SegmentBytes)
 	since := time.Duration(b.drainingSince.Load())
 	switch {
 	case since != 0 && now-since > longestDrain, b.bytes() > 2*b.share(), !b.steady() && b.backlog() == sidefile.Backlog{} && !b.Frozen():
@@ -97,13 +103,15 @@ func (b *replicaBuffer) noteWriteBack(commandBytes int) {
 	}
 }
 
-func (b *replicaBuffer) noteLoad(commandBytes int, now time.Duration) {
-	b.windowBytes += int64(commandBytes)
-	if lasted := now - b.windowBegan; lasted >= loadWindow {
-		if b.windowBytes*int64(segmentTime/lasted) >= b.host.config.SegmentBytes {
-			b.steadyUntil.Store(int64(now + bufferingLasts))
+func (l *hostLoad) note(commandBytes int, now time.Duration, segmentBytes int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.windowBytes += int64(commandBytes)
+	if lasted := now - l.windowBegan; lasted >= loadWindow {
+		if l.windowBytes*int64(segmentTime/lasted) >= segmentBytes {
+			l.steadyUntil.Store(int64(now + bufferingLasts))
 		}
-		b.windowBegan, b.windowBytes = now, 0
+		l.windowBegan, l.windowBytes = now, 0
 	}
 }
 

@@ -75,6 +75,9 @@ func (g *group) observe(soft *raft.SoftState, hard *raftpb.HardState) {
 }
 
 func (g *group) send(m *raftpb.Message) {
+	if g.leadsIn(m.GetTerm()) && g.lead.isIdleAppend(m) {
+		return
+	}
 	message := g.toWire(m)
 	if g.leadsIn(message.Term) {
 		own := g.lead.own()

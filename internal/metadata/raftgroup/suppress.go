@@ -29,6 +29,16 @@ func (l *leadership) worthSending(to uint64, m *Message) (worth bool) {
 	return worth
 }
 
+// isIdleAppend reports, before a message is converted, that needsAppend would be false of it. That holds for half of all.
+func (l *leadership) isIdleAppend(m *raftpb.Message) bool {
+	f := l.followers[m.GetTo()]
+	return f != nil && m.GetType() == raftpb.MsgApp && len(m.Entries) == 0 && f.lacksNoAppend(l.now)
+}
+
+func (f *follower) lacksNoAppend(tick int) bool {
+	return f.recoveryState == Confirmed && (!f.heartbeatSinceAppend || f.entriesTick == tick)
+}
+
 // needsAppend is false of most appends without entries. The library sends one to
 // announce each commit, which would double the messages, though the next append
 // or heartbeat says the same. One a tick is enough to find a lost append, and
@@ -40,7 +50,7 @@ func (f *follower) needsAppend(m *Message, tick int) bool {
 		f.heartbeatSinceAppend, f.entriesTick = false, tick
 		return true
 	}
-	if f.recoveryState == Confirmed && (!f.heartbeatSinceAppend || f.entriesTick == tick) {
+	if f.lacksNoAppend(tick) {
 		return false
 	}
 	last := f.emptyAppendTick

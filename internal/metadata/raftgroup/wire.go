@@ -71,7 +71,21 @@ func toRaftMessage(from, to uint64, m *Message) *raftpb.Message {
 	return message
 }
 
+// newAcknowledgement takes its memory at once, as a leader needs one for each entry and follower.
+func newAcknowledgement(from, to, term, index uint64) *raftpb.Message {
+	m := &struct {
+		message               raftpb.Message
+		kind                  raftpb.MessageType
+		from, to, term, index uint64
+	}{kind: raftpb.MsgAppResp, from: from, to: to, term: term, index: index}
+	m.message.Type, m.message.From, m.message.To, m.message.Term, m.message.Index = &m.kind, &m.from, &m.to, &m.term, &m.index
+	return &m.message
+}
+
 func fromRaftEntries(entries []*raftpb.Entry) []*Entry {
+	if len(entries) == 0 {
+		return nil
+	}
 	block, converted := make([]Entry, len(entries)), make([]*Entry, len(entries))
 	for i, entry := range entries {
 		to := &block[i]

@@ -15,7 +15,7 @@ import (
 const (
 	// A group is busy after busyRuns runs in a row, each within busyGap of the one before.
 	busyRuns = 8
-	busyGap  = 20 * time.Millisecond
+	busyGap  = 50 * time.Millisecond
 
 	// These keep a write-back short, since readers and later commands wait for it.
 	mostOpenBytes = 128 << 10
