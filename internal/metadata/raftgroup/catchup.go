@@ -46,6 +46,9 @@ func (g *group) retainBytes(usual, spareBytes int64) (retain, spent int64) {
 		return retain, 0
 	}
 	for _, f := range g.lead.followers {
+		retain = max(retain, min(g.log.bytesBetween(f.appended, g.flushed), usual*g.host.config.RetainForAbsent))
+	}
+	for _, f := range g.lead.followers {
 		if f.snapshotIndex == 0 || g.ticks-f.heardTick > abandonTicks {
 			continue
 		}

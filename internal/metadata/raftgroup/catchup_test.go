@@ -56,3 +56,34 @@ func TestASnapshotThatWaitsForItsTurnKeepsNoLog(t *testing.T) {
 		c.converge(c.nodes...)
 	})
 }
+
+// The absent one misses 3.6 MB. If it has led, its successor has never heard how far it had come.
+func TestALeaderKeepsMoreLogForAFollowerThatIsAbsentButNotWithoutBound(t *testing.T) {
+	for _, story := range []struct {
+		times            int64
+		led, bySnapshots bool
+	}{{4 << 10, false, false}, {4 << 10, true, false}, {1 << 10, false, true}} {
+		if _, err := playSeed(1, 3, func(c *cluster) {
+			c.retainForAbsent = story.times
+			for _, n := range c.nodes {
+				c.crash(n)
+				c.start(n)
+			}
+			absent := c.settle(c.nodes...)
+			if !story.led {
+				absent = c.without(absent)[0]
+			}
+			c.isolate(absent)
+			leader := c.settle(c.without(absent)...)
+			for range 12 {
+				c.save(leader, 1, 300<<10)
+				c.sleep(time.Second) // For its checkpoint.
+			}
+			c.network.Heal()
+			c.converge(c.nodes...)
+			c.check(absent.machines > 1 == story.bySnapshots, "%+v: it has had %d machines", story, absent.machines)
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+}

@@ -40,7 +40,7 @@ type cluster struct {
 	slowSender string
 	slowBy     time.Duration
 
-	segmentBytes, catchUpBytes int64
+	segmentBytes, catchUpBytes, retainForAbsent int64
 	// overhear, if set, sees each envelope that is sent, and says whether it is lost.
 	overhear func(to string, e *raftgroup.Envelope) (lost bool)
 	// carryPage, if set, stands between the sender of a snapshot's page and the call that delivers it.
@@ -170,7 +170,7 @@ func (c *cluster) config(n *node, founding map[uint32][]uint64) raftgroup.Config
 		ID: n.id, Runtime: n.process, Network: tapped{c.network.From(n.process, address(n.id)), c, address(n.id)},
 		Dir: n.disk.Mount(n.process), Store: slowStore{n.store, n.process}, Identity: identity, Logger: cmp.Or(n.logger, slog.New(slog.DiscardHandler)),
 		Address: address, Name: address, Founding: founding, MayVote: n.mayVote, SegmentBytes: c.segmentBytes, RetainBytes: 2 << 10,
-		AskWitnesses: noWitnessObjects, CatchUpBytes: c.catchUpBytes,
+		AskWitnesses: noWitnessObjects, CatchUpBytes: c.catchUpBytes, RetainForAbsent: c.retainForAbsent,
 		NewMachine: func(group uint32, state kv.Reader) raftgroup.Machine {
 			if group == theGroup {
 				n.machines++
