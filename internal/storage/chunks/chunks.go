@@ -64,6 +64,7 @@ type Client struct {
 	logger                *slog.Logger
 	buffers               *rpc.BufferPool
 	up, down              *link
+	laggards              *laggards
 	requestsAtOnce        int
 
 	places *lru.Cache[uint64, []*catalog.Copy]
@@ -90,7 +91,7 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: picker, stagingPicker: picker.ForStaging(), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
-		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: newLink(rt), down: newLink(rt),
+		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: newLink(rt), down: newLink(rt), laggards: newLaggards(),
 		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone, primers: primers, requestsAtOnce: requestsAtOnce,
 	}
 }

@@ -28,7 +28,7 @@ const (
 )
 
 // hedgedWrite is one write of a slab writer. It starts with an attempt to the current slab, and
-// adds one to a new slab whenever an attempt fails or a store is slow.
+// adds one to the standby or a new slab whenever an attempt fails or a store is slow.
 type hedgedWrite struct {
 	*SlabWriter
 	records []*Record
@@ -37,6 +37,10 @@ type hedgedWrite struct {
 	// described is the attempt whose chunks the records have.
 	described *attempt
 	attempts  []*attempt
+	// early is the standby, if the write has gone there before any timeout.
+	early *openSlab
+	// loser is an attempt that outlasts the write. The write has the claim to make its slab the standby.
+	loser *attempt
 	// failure is the latest error of an attempt, or of opening a slab for one.
 	failure                        error
 	backoff                        task.Backoff
@@ -47,7 +51,7 @@ type hedgedWrite struct {
 	overdue []string
 }
 
-// run returns the first attempt to succeed, and gives up the others' new slabs.
+// run returns the first attempt to succeed. Each other one's slab is given up, or becomes the standby.
 func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	c, failed := w.client, task.NewSignal()
 	// A success ends the context, and so the wait for a slab that is no longer needed.
@@ -66,13 +70,18 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 			failed.Notify()
 		}
 	}
+	slow := slowAfter(bytes)
+	wait := slow
 	if w.current != nil {
-		w.attempts = append(w.attempts, w.launch(ctx, w.current, over))
+		if first := w.add(w.current, over); w.isQuick(w.current) {
+			defer w.judge(first)
+			wait = w.hedgeToStandby(ctx, slow, over)
+		}
 	}
 	w.backoff = task.Backoff{First: time.Millisecond, Longest: time.Second}
-	for slow := slowAfter(bytes); ; {
-		if len(w.attempts) > 0 && !c.up.wait(ctx, failed, slow+w.grace(), bytes/w.code.Needed()) && ctx.Err() == nil {
-			waiting, _ := w.attempts[len(w.attempts)-1].state()
+	for ; ; wait = slow {
+		if len(w.attempts) > 0 && !c.up.wait(ctx, failed, wait+w.grace(), bytes/w.code.Needed()) && ctx.Err() == nil {
+			waiting := w.awaited()
 			c.picker.Avoid(waiting...)
 			slow, w.timeouts, w.overdue = 2*slow, w.timeouts+1, append(w.overdue, waiting...)
 		}
@@ -82,6 +91,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 				finished.slab.addPrimers(w.records) // It has them all, but the records name those of a later attempt.
 				c.describe(w.records, finished)
 			}
+			w.keepLoser(finished)
 			return finished, nil
 		}
 		if ended != nil && errors.Is(w.failure, store.ErrFull) {
@@ -91,6 +101,12 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		}
 		if w.dropFailed(); w.failure != nil || w.timeouts > 0 {
 			w.firstRetry = cmp.Or(w.firstRetry, c.rt.Elapsed())
+		}
+		if len(w.attempts) < usualAttempts {
+			if to := w.takeStandby(w.overdue...); to != nil {
+				w.add(to, over)
+				continue
+			}
 		}
 		stores, err := w.pickStores(ctx)
 		if err != nil {
@@ -113,10 +129,42 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 				sender.From(ctx).Progress()
 			}
 			to.expectedBytes, to.anchors = w.lastBytes, w.anchorsAmong(nodes, stores)
-			w.attempts = append(w.attempts, w.launch(ctx, to, over))
+			w.add(to, over)
 		} else if ctx.Err() == nil || c.rt.Elapsed()-began > fairOpening {
 			w.failure = err
 			w.backoff.Sleep(ctx, c.rt)
+		}
+	}
+}
+
+// add launches an attempt.
+func (w *hedgedWrite) add(to *openSlab, over func(error)) *attempt {
+	a := w.launch(to, w.records, w.pace, over)
+	w.client.describe(w.records, a) // The stores need none of that, so they work meanwhile.
+	w.described, w.attempts = a, append(w.attempts, a)
+	return a
+}
+
+// awaited returns the stores that the attempts since the last timeout are waiting for.
+func (w *hedgedWrite) awaited() (stores []string) {
+	for i, a := range w.attempts {
+		if i == len(w.attempts)-1 || w.timeouts == 0 && w.early != nil {
+			waiting, _ := a.state()
+			stores = append(stores, waiting...)
+		}
+	}
+	return stores
+}
+
+// keepLoser lets the other attempt of an early hedge go on, so that a hiccup costs no slab.
+func (w *hedgedWrite) keepLoser(winner *attempt) {
+	if w.early == nil || w.timeouts > 0 || w.failure != nil {
+		return
+	}
+	w.client.laggards.noteHedge(winner.slab == w.early)
+	if len(w.attempts) == 1 && w.standby.claim() {
+		if w.loser, w.attempts = w.attempts[0], nil; w.loser.slab == w.current {
+			w.current.users.Add(1)
 		}
 	}
 }
@@ -149,6 +197,7 @@ func lostRacks(nodes *roster.Roster) string {
 func (w *hedgedWrite) takeFinished() *attempt {
 	for i, a := range w.attempts {
 		if waiting, failure := a.state(); failure == nil && len(waiting) == 0 {
+			a.cancel()
 			w.attempts = slices.Delete(w.attempts, i, i+1)
 			return a
 		}
@@ -171,7 +220,7 @@ func (w *hedgedWrite) dropFailed() {
 }
 
 func (w *hedgedWrite) discard(a *attempt) {
-	if a.slab != w.current {
+	if a.cancel(); a.slab != w.current {
 		a.slab.release()
 	}
 }
@@ -186,7 +235,7 @@ func (w *hedgedWrite) pickStores(ctx context.Context) ([]string, error) {
 	if w.failure != nil && len(w.attempts) == 0 {
 		stores = w.picker.PickAfterFailure(w.code)
 	} else {
-		stores = w.picker.Pick(w.code, w.code.Width())
+		stores = w.picker.PickApart(w.code, w.shunned())
 	}
 	if silent := w.stragglers(); w.timeouts > 1 && silent != nil {
 		// A hedge may lead to a store that refuses at once, so only waiting earns another.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -22,12 +23,18 @@ type openSlab struct {
 	expectedBytes int64
 	// anchors are the stores that were chosen as not being emptied.
 	anchors []string
-	// length, chunks and the offsets of its primers belong to its SlabWriter.
+	// The time at which it must be left, its length, chunks and the offsets of its primers belong to its SlabWriter.
+	leaveAt time.Duration
 	length  int64
 	chunks  int
 	primers map[codec.PrimerHash]uint32
 	// users counts the slab writer, and the writes whose commit is not over.
 	users atomic.Int64
+}
+
+// expireWith calls leave once the slab is too old, unless stop is called first.
+func (s *openSlab) expireWith(leave func()) (stop func()) {
+	return s.client.rt.AfterFunc(max(s.leaveAt-s.client.rt.Elapsed(), 0), leave)
 }
 
 // release has the slab fenced once its last user is done.
@@ -128,7 +135,7 @@ func (w *SlabWriter) openIn(ctx context.Context, home uint32, stores []string) (
 		c.session.CloseSerial(wanted.Serial)
 		return nil, err
 	}
-	slab := &openSlab{record: result.Slab.CloneVT(), client: c, primers: map[codec.PrimerHash]uint32{}}
+	slab := &openSlab{record: result.Slab.CloneVT(), client: c, leaveAt: math.MaxInt64, primers: map[codec.PrimerHash]uint32{}}
 	slab.users.Store(1)
 	c.places.Add(slab.record.Id, slab.record.Copies)
 	return slab, nil

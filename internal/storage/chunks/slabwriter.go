@@ -36,10 +36,11 @@ type SlabWriter struct {
 
 	turn    *flow.Limit
 	current *openSlab
+	standby standby
 	// lastBytes is the length of the slab before.
 	lastBytes int64
-	// left is closed when the slab writer leaves the current slab.
-	left chan struct{}
+	// stopExpiry stops the timer for leaving the current slab.
+	stopExpiry func()
 }
 
 // LongestChunk is MaxLength, or less in a cluster of tiny disks.
@@ -129,9 +130,16 @@ func (w *SlabWriter) WriteRecords(ctx context.Context, records []*Record, pace P
 	if w.current != nil && (w.shouldRotate(w.current) || w.outgrowsADisk(w.current, records)) {
 		w.leave()
 	}
-	finished, err := (&hedgedWrite{SlabWriter: w, records: records, pace: pace}).run(ctx)
+	if w.current == nil {
+		w.enter(w.takeStandby())
+	}
+	write := &hedgedWrite{SlabWriter: w, records: records, pace: pace}
+	finished, err := write.run(ctx)
 	if err != nil || finished.slab != w.current {
 		w.leave()
+	}
+	if loser := write.loser; loser != nil {
+		c.rt.Go(func() { w.settleStandby(loser, slowAfter(0)) })
 	}
 	if err != nil {
 		return err
@@ -145,6 +153,7 @@ func (w *SlabWriter) WriteRecords(ctx context.Context, records []*Record, pace P
 	}
 	w.current.chunks += len(records)
 	w.current.users.Add(int64(len(records)))
+	w.tendStandby(now)
 	return nil
 }
 
@@ -162,7 +171,7 @@ func (w *SlabWriter) shouldRotate(slab *openSlab) bool {
 	}
 	isBack := func(shard uint32) bool { return !w.client.meta.IsDown(shard) }
 	return slab.length*int64(w.code.Needed()) >= fullSlabBytes || w.client.session.Outdated(slab.record.Serial) ||
-		slices.ContainsFunc(slab.record.ExcludedShards, isBack) || w.lacksAnchor(slab) ||
+		slices.ContainsFunc(slab.record.ExcludedShards, isBack) || w.lacksAnchor(slab) || w.hasNeedlessLaggard(slab) ||
 		w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
 		slices.ContainsFunc(slab.record.Copies, troubled) && w.picker.Pick(w.code, w.code.Width()) != nil
 }
@@ -177,23 +186,24 @@ func (w *SlabWriter) outgrowsADisk(slab *openSlab, records []*Record) bool {
 	})
 }
 
+// enter takes nil for no slab.
 func (w *SlabWriter) enter(slab *openSlab) {
-	left, age := make(chan struct{}), LongestSlabAge
+	if w.current = slab; slab == nil {
+		return
+	}
+	age := LongestSlabAge
 	if w.kind == catalog.SlabKind_SLAB_KIND_STAGING {
 		age = stagingSlabAge
 	}
-	w.current, w.left = slab, left
-	w.client.rt.Go(func() {
-		if !w.client.rt.Wait(context.Background(), left, age) {
-			w.Close()
-		}
-	})
+	slab.leaveAt = min(slab.leaveAt, w.client.rt.Elapsed()+age)
+	w.stopExpiry = slab.expireWith(w.Close)
 }
 
 func (w *SlabWriter) leave() {
 	if w.current != nil {
+		w.stopExpiry()
+		w.lastBytes = w.current.length
 		w.current.release()
-		w.current, w.lastBytes = nil, w.current.length
-		close(w.left)
+		w.current = nil
 	}
 }

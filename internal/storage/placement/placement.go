@@ -67,6 +67,13 @@ func (p *Picker) Pick(code entry.Code, count int, kept ...string) []string {
 	return p.pickFrom(p.choices(code)[0], code, count, kept, p.ready)
 }
 
+// PickApart is Pick for a whole slab that had better do without some stores, and those of a later list even more. That never spreads it worse.
+func (p *Picker) PickApart(code entry.Code, shunned ...[]string) []string {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.pickFrom(p.choices(code)[0], code, code.Width(), nil, p.ready, shunned...)
+}
+
 func (p *Picker) ready(n *roster.Node) bool { return p.responsive(n) && n.TakesCopies() }
 
 // PickAfterFailure is Pick for a write that a store has failed. It takes the other class if it must, as the roster may not know yet of a dead or full store.
@@ -137,10 +144,13 @@ func (p *Picker) choices(code entry.Code) [][]*rings {
 	return [][]*rings{{p.suited, p.all}}
 }
 
-func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []string, usable test) []string {
+func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []string, usable test, shunned ...[]string) []string {
 	var order []*roster.Node
 	for _, r := range from {
 		order = r.appendTurn(order, p.rt, code, kept)
+	}
+	for _, names := range shunned {
+		order = putLast(order, names)
 	}
 	chosen, paths, caps := slices.Clone(kept), p.ringsOf.PathsOf(kept), p.caps(code)
 	for level, most := range domain.Fullest(paths) {
@@ -167,6 +177,18 @@ func (p *Picker) pickFrom(from []*rings, code entry.Code, count int, kept []stri
 		chosen, paths = append(chosen, best.Name), append(paths, best.Path())
 	}
 	return chosen[len(kept):]
+}
+
+func putLast(order []*roster.Node, names []string) []*roster.Node {
+	var last []*roster.Node
+	first := slices.DeleteFunc(order, func(n *roster.Node) bool {
+		named := slices.Contains(names, n.Name)
+		if named {
+			last = append(last, n)
+		}
+		return named
+	})
+	return append(first, last...)
 }
 
 // leastBeside is what no store can better: a host to itself, in one of the emptiest zones and racks. It ends the search early.
