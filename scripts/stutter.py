@@ -60,10 +60,15 @@ class Cluster:
             sys.exit("an answer was wrong")
         return result
 
+    def metrics(self, name, *prefixes):
+        lines = urllib.request.urlopen(self.nodes[name]["http"] + "/metrics").read().decode().splitlines()
+        return [sum(int(float(line.split()[1])) for line in lines if line.startswith(prefix)) for prefix in prefixes]
+
     def calls(self, name, route):
-        text = urllib.request.urlopen(self.nodes[name]["http"] + "/metrics").read().decode()
-        prefix = 'quarry_rpc_duration_seconds_count{route="store.%s"}' % route
-        return sum(int(float(line.split()[1])) for line in text.splitlines() if line.startswith(prefix))
+        return self.metrics(name, 'quarry_rpc_duration_seconds_count{route="store.%s"}' % route)[0]
+
+    def hedging(self):
+        return self.metrics("gateway-1", *(f"quarry_staging_{what}_total" for what in ("writes", "late", "hedges", "hedges_won", "laggards")))
 
     def stores(self):
         return [name for name in self.nodes if name.startswith("store")]
@@ -131,22 +136,24 @@ def run_case(options, who, fault):
     with tempfile.TemporaryDirectory(prefix="quarry-stutter-") as folder, Cluster(options, folder) as cluster, contextlib.ExitStack() as faults:
         cluster.load(5)  # The shards gather at one leader.
         before = cluster.load(options.seconds // 2)["figures"]
-        # The fault begins under a load, which goes on until the measured one has begun.
+        # The fault begins under a load, by which its victim is chosen.
         noticing = threading.Thread(target=cluster.load, args=(NOTICE_SECONDS + 1,))
         noticing.start()
         time.sleep(1)
         victims = cluster.victims(who)
         for i, name in enumerate(victims):
             faults.enter_context(fault_on(cluster.nodes[name]["pid"], fault, i / len(victims)))
-        time.sleep(NOTICE_SECONDS - 0.2)
-        result = cluster.load(options.seconds)
         noticing.join()
+        counts = cluster.hedging()
+        result = cluster.load(options.seconds)
+        counts = [now - then for then, now in zip(counts, cluster.hedging())]
     after = result["figures"]
     passed = after["append_failures"] == 0 and (who == "stores" or after["append_p99_ms"] <= before["append_p99_ms"] + ALLOWED_RISE_MS)
     waits = lambda f: "%5.1f %5.1f %5.1f" % (f["append_p50_ms"], f["append_p99_ms"], f["append_p999_ms"])
     print(f"{'ok  ' if passed else 'MISS'} {who:8} {fault:7} p50, p99, p99.9: {waits(before)} -> {waits(after)} ms; {after['append_failures']} failed;",
           "an append: %.0f µs in stores, %.0f in the gateway, %.2f kB written; %.1f cores stolen" % tuple(
               after.get(name, 0) for name in ("store_cpu_per_append_us", "gateway_cpu_per_append_us", "disk_writes_per_append_kb", "stolen_cores")))
+    print("     %s; %d batches, %d late, %d hedged, %d won; %d laggards" % (" ".join(victims[:2]), *counts))
     print("     p99 of each second:", *("%.0f" % second["p99_ms"] for second in result["timeline"]), flush=True)
     return passed
 

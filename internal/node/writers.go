@@ -52,6 +52,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 		space, err := scratch.Space()
 		report.ScratchFull = err == nil && space.FreeBytes < chunks.MaxLength
 	})
+	n.collectors = append(n.collectors, hedgingMetrics(data))
 	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
 	keys.Gateway = w.Config.Name

@@ -36,6 +36,22 @@ type laggards struct {
 	losses map[string]loss
 	// shunned has the oldest first.
 	shunned []laggard
+	counts  Hedging
+}
+
+// Hedging counts what a Client has done about late stores.
+type Hedging struct {
+	// Of so many staged writes, some had a late store, some of those went to the standby too, and some of those ended there.
+	Writes, Late, Hedged, Won int64
+	// Shunned counts the times that a store became a laggard.
+	Shunned int64
+}
+
+// Hedging returns the counts since the start.
+func (c *Client) Hedging() Hedging {
+	c.laggards.mu.Lock()
+	defer c.laggards.mu.Unlock()
+	return c.laggards.counts
 }
 
 // loss is the time that writes have lost to a store beyond its allowance, as of the end of the last wait.
@@ -65,7 +81,8 @@ func (l *laggards) patience(quickest time.Duration) time.Duration {
 func (l *laggards) noteHedge(won bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if won {
+	if l.counts.Hedged++; won {
+		l.counts.Won++
 		l.factor = max(l.factor/factorStep, 1)
 	} else {
 		l.factor = min(l.factor*factorStep, mostFactor)
@@ -78,9 +95,11 @@ func (l *laggards) note(seen lag, slab []string, cluster int) (late bool) {
 	l.usual.Note(seen.quickest)
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.counts.Writes++
 	if l.factor = max(l.factor-l.factor/factorFade, 1); seen.until <= lateFrom {
 		return false
 	}
+	l.counts.Late++
 	for _, store := range seen.stores {
 		before := l.losses[store]
 		// Writes that wait for a store together count once.
@@ -105,6 +124,7 @@ func (l *laggards) excessBeside(store string, slab []string, now time.Duration) 
 
 // shun needs the mutex.
 func (l *laggards) shun(store string, now time.Duration, cluster int) {
+	l.counts.Shunned++
 	delete(l.losses, store)
 	l.shunned = slices.DeleteFunc(l.shunned, func(old laggard) bool { return old.store == store })
 	l.shunned = append(l.shunned[max(len(l.shunned)+1-max(cluster/storesPerLaggard, 1), 0):], laggard{store, now + shunnedFor})
