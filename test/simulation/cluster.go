@@ -44,6 +44,8 @@ type cluster struct {
 	retaining bool
 	// priming is set in one with a producer who is busy enough for a primer.
 	priming bool
+	// hasty is set in one with a producer who is busy enough for standby slabs.
+	hasty bool
 }
 
 func oneOf[T any](world *sim.World, choices ...T) T { return choices[world.Rand().IntN(len(choices))] }

@@ -74,6 +74,9 @@ func (l *load) run() {
 	if l.priming {
 		jobs = append(jobs, l.keepPriming)
 	}
+	if l.hasty {
+		jobs = append(jobs, l.keepHasty)
+	}
 	task.All(l.director, jobs...)
 	l.over = true
 }

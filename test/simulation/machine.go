@@ -113,6 +113,9 @@ func (m *machine) assemble() (*node.Node, error) {
 		if w.Network = (stepCounter{w.Network, c.record}); c.onGrid && m.Role == config.Gateway {
 			w.Network = gridded{w.Network}
 		}
+		if c.hasty {
+			w.Network = hiccuping{w.Network, m.process}
+		}
 	}
 	switch m.Role {
 	case config.Meta:

@@ -30,15 +30,7 @@ func (l *load) keepPriming() {
 		l.sleepBetween(0, 3*time.Second)
 		l.sleepIntoBurst()
 		name := fmt.Sprint("default/primed/", round)
-		want := l.sendLog(name)
-		check := func() error {
-			if a := l.retry(&operation{kind: kindRead, request: files.Request{Name: name}}); a.err != nil || a.read != want {
-				return fmt.Errorf("%s has other bytes than were appended: %v", name, a.err) //nolint:errorlint // It may be nil.
-			}
-			return nil
-		}
-		l.leftovers, l.lastWords = append(l.leftovers, name), append(l.lastWords, check)
-		if err := check(); err != nil {
+		if err := l.expectLog(name, l.sendLog(name)); err != nil {
 			l.world.Fail(err)
 		}
 		layout := l.retry(&operation{kind: kindLayout, request: files.Request{Name: name}})
@@ -51,6 +43,18 @@ func (l *load) keepPriming() {
 			}
 		}
 	}
+}
+
+// expectLog reads a file now, and has it read again in the end.
+func (l *load) expectLog(name string, want fingerprint) error {
+	check := func() error {
+		if a := l.retry(&operation{kind: kindRead, request: files.Request{Name: name}}); a.err != nil || a.read != want {
+			return fmt.Errorf("%s has other bytes than were appended: %v", name, a.err) //nolint:errorlint // It may be nil.
+		}
+		return nil
+	}
+	l.leftovers, l.lastWords = append(l.leftovers, name), append(l.lastWords, check)
+	return check()
 }
 
 // isPrimed relies on there being no ingest, whose records may have zstd.

@@ -135,6 +135,15 @@ func TestPriming(t *testing.T) {
 	}
 }
 
+func TestStandbys(t *testing.T) {
+	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunStandbys)
+	for _, what := range []string{hedgeWon, hedgeInVain} {
+		if ran >= 20 && exercised[what] == 0 {
+			t.Errorf("never exercised: %s", what)
+		}
+	}
+}
+
 func TestTrash(t *testing.T) {
 	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunTrashing)
 	for _, what := range []string{"VERB_DELETE", "VERB_PUT", "VERB_TRUNCATE", "VERB_RENAME", "restored", "a mortal file"} {
