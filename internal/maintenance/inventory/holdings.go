@@ -10,7 +10,7 @@ import (
 
 // Holding is the sum of all shards' holds on a slab.
 type Holding struct {
-	LiveBytes, WrittenBytes, StoredBytes, DeadBytes int64
+	LiveBytes, WrittenBytes, StoredBytes, DeadBytes, SavedBytes int64
 	// End is how long a copy must be to have every committed chunk.
 	End    int64
 	Pinned bool
@@ -37,7 +37,8 @@ func (t Checker) Holdings(ctx context.Context, slabs []*catalog.Slab) (map[uint6
 			sum := holdings[hold.Slab]
 			holdings[hold.Slab] = Holding{
 				sum.LiveBytes + hold.LiveBytes, sum.WrittenBytes + hold.WrittenBytes, sum.StoredBytes + hold.StoredBytes,
-				sum.DeadBytes + hold.DeadBytes(), max(sum.End, hold.End), sum.Pinned || slices.Contains(answer.Pinned, hold.Slab),
+				sum.DeadBytes + hold.DeadBytes(), sum.SavedBytes + hold.SavedBytes,
+				max(sum.End, hold.End), sum.Pinned || slices.Contains(answer.Pinned, hold.Slab),
 			}
 		}
 		return err

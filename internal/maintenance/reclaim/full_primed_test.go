@@ -15,6 +15,24 @@ import (
 // A file of one short record is packed as it is, and so takes several times what it took when it was staged.
 func TestPrimedRecordsLeaveRoomForTheirRepack(t *testing.T) {
 	t.Parallel()
+	fillWithPrimedRecords(t, func(*rig.Cluster, int) {})
+}
+
+func TestARestartedStoreStillLeavesRoomForTheRepackOfPrimedRecords(t *testing.T) {
+	t.Parallel()
+	fillWithPrimedRecords(t, func(c *rig.Cluster, round int) {
+		if round%8 == 7 {
+			for i := range 3 {
+				c.CutPower(fmt.Sprint("store-", i+1))
+				c.Start(fmt.Sprint("store-", i+1))
+			}
+			c.Sleep(3 * time.Second)
+		}
+	})
+}
+
+func fillWithPrimedRecords(t *testing.T, afterRound func(c *rig.Cluster, round int)) {
+	t.Helper()
 	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
 		ctx := context.Background()
 		for i := range 3 {
@@ -30,6 +48,7 @@ func TestPrimedRecordsLeaveRoomForTheirRepack(t *testing.T) {
 			full = errors.Is(err, chunks.ErrNoSpace)
 			c.Check(err == nil || full, "%v", err)
 			c.Sleep(100 * time.Millisecond)
+			afterRound(c, round)
 		}
 		c.Sleep(5 * time.Second)
 		status := c.Inspector.Status(ctx)

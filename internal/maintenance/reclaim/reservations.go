@@ -8,8 +8,8 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
@@ -22,40 +22,66 @@ const (
 )
 
 // ReservationRestorer runs after a restart of a store. It reserves the room for repacking the
-// staged copies again. Only the records tell which copies those are.
+// staged copies again. Only the records tell which copies those are, and only the holds how much they may grow.
 type ReservationRestorer struct {
-	Runtime   task.Runtime
-	Meta      *meta.Client
+	inventory.Checker
 	Inventory store.Inventory
 }
 
 // Run asks nothing while the disk has ample room to repack all that it started with, and
-// ends once every home has answered.
+// ends once every shard has answered.
 func (r ReservationRestorer) Run(ctx context.Context) {
 	unbooked, mostBytes := map[uint32][]slab.ID{}, r.Inventory.Usage().StoredBytes
 	for id := range r.Inventory.Copies() {
 		unbooked[entry.ShardOf(id.Slab)] = append(unbooked[entry.ShardOf(id.Slab)], id)
 	}
 	r.Runtime.Wait(ctx, r.Meta.Informed(), task.Forever) // Until then it would only use up its short pauses.
-	for pause := firstRestorePause; len(unbooked) > 0 && task.Sleep(ctx, r.Runtime, pause); pause = min(pause+pause/4, longestRestorePause) {
+	var unsized []stagedCopy
+	for pause := firstRestorePause; len(unbooked)+len(unsized) > 0 && task.Sleep(ctx, r.Runtime, pause); pause = min(pause+pause/4, longestRestorePause) {
 		if r.Inventory.Usage().RoomBytes > mostBytes+restoreMargin || !r.Meta.InTouch() {
 			continue
 		}
 		homes := slices.Sorted(maps.Keys(unbooked))
-		left := make([][]slab.ID, len(homes))
-		task.Each(r.Runtime, len(homes), len(homes), func(i int) { left[i] = r.restore(ctx, unbooked[homes[i]]) })
+		left, staged := make([][]slab.ID, len(homes)), make([][]stagedCopy, len(homes))
+		task.Each(r.Runtime, len(homes), len(homes), func(i int) { staged[i], left[i] = r.restore(ctx, unbooked[homes[i]]) })
 		for i, home := range homes {
 			if unbooked[home] = left[i]; len(left[i]) == 0 {
 				delete(unbooked, home)
 				r.Inventory.EndSearch(home)
 			}
 		}
+		unsized = r.addGrowth(ctx, slices.Concat(append(staged, unsized)...))
 	}
 }
 
-// restore goes back from a home's newest copy, as most staging slabs are young. It returns
-// the copies that are left for another try because the home did not answer.
-func (r ReservationRestorer) restore(ctx context.Context, copies []slab.ID) []slab.ID {
+type stagedCopy struct {
+	id     slab.ID
+	record *catalog.Slab
+}
+
+// addGrowth reserves what compression has saved on the live records too, as a repack may have to spell them out.
+// It goes by the shards that answer, and returns the copies that are left for another try because one did not.
+func (r ReservationRestorer) addGrowth(ctx context.Context, copies []stagedCopy) (left []stagedCopy) {
+	for page := range slices.Chunk(copies, restorePage) {
+		records := make([]*catalog.Slab, len(page))
+		for i, held := range page {
+			records[i] = held.record
+		}
+		asking, cancel := r.Runtime.WithTimeout(ctx, passTimeout/2)
+		holdings, err := r.Holdings(asking, slices.Compact(records))
+		if cancel(); err != nil {
+			left = append(left, page...)
+		}
+		for _, held := range page {
+			r.Inventory.RestoreReservation(held.id, holdings[held.id.Slab].SavedBytes)
+		}
+	}
+	return left
+}
+
+// restore goes back from a home's newest copy, as most staging slabs are young. Besides those
+// it returns the copies that are left for another try because the home did not answer.
+func (r ReservationRestorer) restore(ctx context.Context, copies []slab.ID) (staged []stagedCopy, left []slab.ID) {
 	for len(copies) > 0 {
 		start := max(len(copies)-restorePage, 0)
 		records, err := r.Meta.Slabs(ctx, slabsOf(copies[start:]))
@@ -64,10 +90,11 @@ func (r ReservationRestorer) restore(ctx context.Context, copies []slab.ID) []sl
 		}
 		for _, held := range copies[start:] {
 			if record := records.Found[held.Slab]; record != nil && record.Kind == catalog.SlabKind_SLAB_KIND_STAGING {
-				r.Inventory.RestoreReservation(held)
+				r.Inventory.RestoreReservation(held, 0)
+				staged = append(staged, stagedCopy{held, record})
 			}
 		}
 		copies = copies[:start]
 	}
-	return copies
+	return staged, copies
 }

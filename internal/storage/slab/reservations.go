@@ -46,9 +46,11 @@ func (e *Engine) ReleaseReservation(id ID, bytes int64) {
 }
 
 // RestoreReservation reserves the room for a copy whose bytes were staged before the engine started.
-// Doing so again is harmless.
-func (e *Engine) RestoreReservation(id ID) {
-	e.index.changeReservation(id, func(r *Reservation, held indexedCopy) { r.StagedBytes = held.storedBytes })
+// Their repack may take growthBytes more. Doing so again is harmless, also with a lower count.
+func (e *Engine) RestoreReservation(id ID, growthBytes int64) {
+	e.index.changeReservation(id, func(r *Reservation, held indexedCopy) {
+		r.StagedBytes = max(r.StagedBytes, held.storedBytes+growthBytes)
+	})
 }
 
 func (i *index) reserve(id ID, bytes int64) {

@@ -33,7 +33,7 @@ type Inventory interface {
 	// IsSound reads every frame of a copy.
 	IsSound(ctx context.Context, request *ShapeRequest) bool
 	Usage() Usage
-	RestoreReservation(id slab.ID)
+	RestoreReservation(id slab.ID, growthBytes int64)
 	Reservations() []slab.Reservation
 	ReleaseReservation(id slab.ID, bytes int64)
 	EndSearch(home uint32)
