@@ -28,7 +28,7 @@ const (
 )
 
 // hedgedWrite is one write of a slab writer. It starts with an attempt to the current slab, and
-// adds one to the standby or a new slab whenever an attempt fails or a store is slow.
+// adds one to a standby or a new slab whenever an attempt fails or a store is slow.
 type hedgedWrite struct {
 	*SlabWriter
 	records []*Record
@@ -37,10 +37,10 @@ type hedgedWrite struct {
 	// described is the attempt whose chunks the records have.
 	described *attempt
 	attempts  []*attempt
-	// early is the standby, if the write has gone there before any timeout.
-	early *openSlab
-	// loser is an attempt that outlasts the write. The write has the claim to make its slab the standby.
-	loser *attempt
+	// early is set if it has gone to a standby before any timeout.
+	early bool
+	// losers outlast the write, which has a claim for each to stand by.
+	losers []*attempt
 	// failure is the latest error of an attempt, or of opening a slab for one.
 	failure                        error
 	backoff                        task.Backoff
@@ -51,7 +51,7 @@ type hedgedWrite struct {
 	overdue []string
 }
 
-// run returns the first attempt to succeed. Each other one's slab is given up, or becomes the standby.
+// run returns the first attempt to succeed. Each other one's slab is given up, or stands by.
 func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	c, failed := w.client, task.NewSignal()
 	// A success ends the context, and so the wait for a slab that is no longer needed.
@@ -75,7 +75,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	if w.current != nil {
 		if first := w.add(w.current, over); w.isQuick(w.current) {
 			defer w.judge(first)
-			wait = w.hedgeToStandby(ctx, slow, over)
+			wait = w.hedgeEarly(ctx, slow, over)
 		}
 	}
 	w.backoff = task.Backoff{First: time.Millisecond, Longest: time.Second}
@@ -91,7 +91,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 				finished.slab.addPrimers(w.records) // It has them all, but the records name those of a later attempt.
 				c.describe(w.records, finished)
 			}
-			w.keepLoser(finished)
+			w.keepLosers(finished)
 			return finished, nil
 		}
 		if ended != nil && errors.Is(w.failure, store.ErrFull) {
@@ -148,25 +148,12 @@ func (w *hedgedWrite) add(to *openSlab, over func(error)) *attempt {
 // awaited returns the stores that the attempts since the last timeout are waiting for.
 func (w *hedgedWrite) awaited() (stores []string) {
 	for i, a := range w.attempts {
-		if i == len(w.attempts)-1 || w.timeouts == 0 && w.early != nil {
+		if i == len(w.attempts)-1 || w.timeouts == 0 && w.early {
 			waiting, _ := a.state()
 			stores = append(stores, waiting...)
 		}
 	}
 	return stores
-}
-
-// keepLoser lets the other attempt of an early hedge go on, so that a hiccup costs no slab.
-func (w *hedgedWrite) keepLoser(winner *attempt) {
-	if w.early == nil || w.timeouts > 0 || w.failure != nil {
-		return
-	}
-	w.client.laggards.noteHedge(winner.slab == w.early)
-	if len(w.attempts) == 1 && w.standby.claim() {
-		if w.loser, w.attempts = w.attempts[0], nil; w.loser.slab == w.current {
-			w.current.users.Add(1)
-		}
-	}
 }
 
 // grace is how much longer the latest attempt may take for its hard disks.

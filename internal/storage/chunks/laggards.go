@@ -1,11 +1,14 @@
 package chunks
 
 import (
+	"math"
 	"slices"
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // A staged write judges its stores against each other: one is late if it is still silent a while after the first has answered.
@@ -17,9 +20,11 @@ const (
 	// are quick where they help, and rare where they only add to the load. Each write takes off one part in factorFade.
 	factorStep, factorFade = 1.25, 1024
 
-	// A store may keep writes waiting beyond their patience for one part in allowedOdds of the time, and mostExcess more.
+	// Within about lossMemory, a store may keep writes waiting beyond their patience for allowedLoss, which is 1 % of the time,
+	// and for standOutFactor times as long as a slab's other stores together. Where all are late alike, no other would be better.
+	lossMemory, allowedLoss, standOutFactor = 4 * time.Second, 40 * time.Millisecond, 3
 	// One wait counts for longestLoss at most, as a single hiccup says nothing about the next.
-	allowedOdds, mostExcess, longestLoss = 100, 40 * time.Millisecond, 15 * time.Millisecond
+	longestLoss = 12 * time.Millisecond
 	// Beyond that it is a laggard: staging slabs go elsewhere for shunnedFor, if that spreads their copies as well.
 	shunnedFor = time.Minute
 	// One store in so many can be a laggard at a time, and always one.
@@ -54,11 +59,11 @@ func (c *Client) Hedging() Hedging {
 	return c.laggards.counts
 }
 
-// loss is the time that writes have lost to a store beyond its allowance, as of the end of the last wait.
-type loss struct{ excess, at time.Duration }
+// loss is the time that writes have lately lost to a store, as of the end of the last wait.
+type loss struct{ lost, at time.Duration }
 
-func (l loss) excessAt(now time.Duration) time.Duration {
-	return max(l.excess-max(now-l.at, 0)/allowedOdds, 0)
+func (l loss) fadedAt(now time.Duration) time.Duration {
+	return time.Duration(float64(l.lost) * math.Exp(-max(now-l.at, 0).Seconds()/lossMemory.Seconds()))
 }
 
 type laggard struct {
@@ -77,7 +82,7 @@ func (l *laggards) patience(quickest time.Duration) time.Duration {
 	return time.Duration(l.factor * float64(max(l.usual.Value(), quickest)))
 }
 
-// noteHedge takes in whether a hedge has come first.
+// noteHedge takes in whether a hedge has come before the write's first attempt.
 func (l *laggards) noteHedge(won bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -103,23 +108,23 @@ func (l *laggards) note(seen lag, slab []string, cluster int) (late bool) {
 	for _, store := range seen.stores {
 		before := l.losses[store]
 		// Writes that wait for a store together count once.
-		excess := before.excessAt(seen.until) + min(max(seen.until-max(lateFrom, before.at), 0), longestLoss)
-		l.losses[store] = loss{excess, max(seen.until, before.at)}
-		if excess > mostExcess && excess > l.excessBeside(store, slab, seen.until) {
+		lost := before.fadedAt(seen.until) + min(max(seen.until-max(lateFrom, before.at), 0), longestLoss)
+		l.losses[store] = loss{lost, max(seen.until, before.at)}
+		if lost > allowedLoss+standOutFactor*l.lostBeside(store, slab, seen.until) {
 			l.shun(store, seen.until, cluster)
 		}
 	}
 	return true
 }
 
-// excessBeside sums that of a slab's other stores. Where all are late alike, no other store would be better. It needs the mutex.
-func (l *laggards) excessBeside(store string, slab []string, now time.Duration) (excess time.Duration) {
+// lostBeside sums the losses to a slab's other stores. It needs the mutex.
+func (l *laggards) lostBeside(store string, slab []string, now time.Duration) (lost time.Duration) {
 	for _, other := range slab {
 		if other != store {
-			excess += l.losses[other].excessAt(now)
+			lost += l.losses[other].fadedAt(now)
 		}
 	}
-	return excess
+	return lost
 }
 
 // shun needs the mutex.
@@ -140,4 +145,30 @@ func (l *laggards) at(now time.Duration) (stores []string) {
 		}
 	}
 	return stores
+}
+
+// judge reports whether a store has been late in an attempt, and holds that against it.
+func (w *SlabWriter) judge(a *attempt) (late bool) {
+	c := w.client
+	seen, known := a.lagAt(c.rt.Elapsed())
+	return known && c.laggards.note(seen, a.slab.record.Stores(), c.meta.Roster().Count(config.Store))
+}
+
+// shunned returns the stores that this writer's slabs had better do without.
+func (w *SlabWriter) shunned() []string {
+	if w.kind != catalog.SlabKind_SLAB_KIND_STAGING {
+		return nil
+	}
+	return w.client.laggards.at(w.client.rt.Elapsed())
+}
+
+// hasNeedlessLaggard reports whether a new slab would do without the laggards, which this one does not.
+func (w *SlabWriter) hasNeedlessLaggard(slab *openSlab) bool {
+	shunned := w.shunned()
+	if !slab.liesOn(shunned...) {
+		return false
+	}
+	isShunned := func(store string) bool { return slices.Contains(shunned, store) }
+	stores := w.picker.PickApart(w.code, shunned)
+	return stores != nil && !slices.ContainsFunc(w.anchor(stores, w.isAvoided), isShunned)
 }

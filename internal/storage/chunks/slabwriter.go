@@ -34,9 +34,9 @@ type SlabWriter struct {
 	// destination is the shard that an upload is expected to be committed in.
 	destination uint32
 
-	turn    *flow.Limit
-	current *openSlab
-	standby standby
+	turn     *flow.Limit
+	current  *openSlab
+	standbys standbys
 	// lastBytes is the length of the slab before.
 	lastBytes int64
 	// stopExpiry stops the timer for leaving the current slab.
@@ -138,8 +138,8 @@ func (w *SlabWriter) WriteRecords(ctx context.Context, records []*Record, pace P
 	if err != nil || finished.slab != w.current {
 		w.leave()
 	}
-	if loser := write.loser; loser != nil {
-		c.rt.Go(func() { w.settleStandby(loser, slowAfter(0)) })
+	for _, loser := range write.losers {
+		c.rt.Go(func() { w.settleStandby(loser) })
 	}
 	if err != nil {
 		return err
@@ -153,7 +153,7 @@ func (w *SlabWriter) WriteRecords(ctx context.Context, records []*Record, pace P
 	}
 	w.current.chunks += len(records)
 	w.current.users.Add(int64(len(records)))
-	w.tendStandby(now)
+	w.tendStandbys(now)
 	return nil
 }
 

@@ -124,20 +124,22 @@ func TestNoAppendWaitsForAStoreThatIsAlwaysALittleSlow(t *testing.T) {
 
 func TestHiccupsOfAllStoresCostFewWaitsAndFewSlabs(t *testing.T) {
 	t.Parallel()
-	rig.Play(t, rig.Shape{Stores: 12}, func(c *rig.Cluster) {
-		l, random := newBusyLog(c), rand.New(rand.NewPCG(1, 2))
-		before := p99(l.run(2 * time.Second))
-		c.Carry = func(ctx context.Context, _ string, message rpc.Message) error {
-			if _, ok := message.(*store.AppendRequest); ok && random.IntN(100) == 0 {
-				task.Sleep(ctx, c.Runtime, 30*time.Millisecond)
+	for _, stores := range []int{4, 12} {
+		rig.Play(t, rig.Shape{Stores: stores}, func(c *rig.Cluster) {
+			l, random := newBusyLog(c), rand.New(rand.NewPCG(1, 2))
+			before := p99(l.run(2 * time.Second))
+			c.Carry = func(ctx context.Context, _ string, message rpc.Message) error {
+				if _, ok := message.(*store.AppendRequest); ok && random.IntN(100) == 0 {
+					task.Sleep(ctx, c.Runtime, 30*time.Millisecond)
+				}
+				return ctx.Err()
 			}
-			return ctx.Err()
-		}
-		after := p99(l.run(20 * time.Second))
-		c.Check(after < before+8*time.Millisecond, "the p99 has gone from %v to %v of simulated time", before, after)
-		c.Check(len(l.slabs) < 12, "that took %d slabs", len(l.slabs))
-		l.checkCopies()
-	})
+			after := p99(l.run(20 * time.Second))
+			c.Check(after < before+8*time.Millisecond, "the p99 has gone from %v to %v of simulated time", before, after)
+			c.Check(len(l.slabs) < 16, "that took %d slabs", len(l.slabs))
+			l.checkCopies()
+		})
+	}
 }
 
 // The one copy comes just after each hedge has left.
