@@ -14,7 +14,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"net/http"
 	"net/url"
 	"strings"
@@ -31,8 +30,9 @@ const (
 	defaultRetryFor     = time.Minute
 	defaultStallTimeout = 15 * time.Second
 	dialTimeout         = 3 * time.Second
-	idleConnections     = 256
-	idleTimeout         = 30 * time.Second
+	// Answers come in batches. If their connections did not all fit into the pool, the next requests would dial again.
+	idleConnections = 4096
+	idleTimeout     = 30 * time.Second
 
 	// keyLifetime is how long a cluster remembers an idempotency key, and maxRetryFor keeps every repeat inside that.
 	keyLifetime = 10 * time.Minute
@@ -86,7 +86,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 			return nil, err
 		}
 		options.Transport = &http.Transport{
-			DialContext:         (&net.Dialer{Timeout: dialTimeout}).DialContext,
+			DialContext:         pacedDial(balance.NewDials()),
 			TLSClientConfig:     tlsConfig,
 			MaxIdleConnsPerHost: idleConnections,
 			IdleConnTimeout:     idleTimeout,

@@ -163,7 +163,9 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 			c.aliveSinceStall.Store(false)
 		}
 	}()
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+	ctx, wanted := withDemand(ctx)
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GetConn: wanted.begin, GotConn: func(got httptrace.GotConnInfo) {
+		wanted.end()
 		// A program that stands still for long after this check loses its connection, as gateways close silent ones.
 		if d.connections.Add(1); r.writes() && d.tooLate() {
 			watch.cancel(errKeyTooOld)

@@ -46,6 +46,7 @@ func (s *session) allowConnections(inFlight int) {
 
 // prepareFor opens the connections that a rate needs at the latency which is allowed.
 func (s *session) prepareFor(rate float64) {
+	s.gateway.PaceDials()
 	s.gateway.Prepare(min(s.connections, int(rate*appendP99Bound.Seconds())))
 }
 

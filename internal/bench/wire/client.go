@@ -45,6 +45,8 @@ type Client struct {
 	balancer *balance.Balancer
 	// open counts the connections to all servers. No new one takes it beyond mostOpen while another is idle.
 	open, mostOpen atomic.Int64
+	// dials is set by PaceDials.
+	dials atomic.Pointer[balance.Dials]
 }
 
 type server struct {
@@ -57,6 +59,8 @@ type server struct {
 
 	mu   task.BriefMutex
 	idle []*connection // by age; using the youngest keeps few of them in the caches
+	// waiters are the requests that have found none idle, the first of them first.
+	waiters []*waiter
 	// The connections close when life ends.
 	life    context.Context
 	endLife context.CancelFunc
@@ -126,9 +130,8 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 	defer target.waiting.Add(-1)
 	link := target.take(now)
 	if link == nil {
-		c.makeRoom()
 		var err error
-		if link, err = c.dial(target); err != nil {
+		if link, err = c.connect(target); err != nil {
 			target.fail(choice, time.Since(now))
 			return Response{}, err
 		}
@@ -210,7 +213,9 @@ func (s *server) put(link *connection) {
 	link.idleSince = time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.idle = append(s.idle, link)
+	if !s.handOver(link) {
+		s.idle = append(s.idle, link)
+	}
 }
 
 // fail also drops the idle connections: if the server died, each of them would
@@ -219,7 +224,9 @@ func (s *server) fail(choice *balance.Gateway, after time.Duration) {
 	choice.Failed(after)
 	s.mu.Lock()
 	stale := s.idle
-	s.idle = nil
+	for s.idle = nil; len(s.waiters) > 0; {
+		s.handOver(nil)
+	}
 	s.mu.Unlock()
 	for _, link := range stale {
 		link.close()

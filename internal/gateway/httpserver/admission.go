@@ -2,8 +2,10 @@ package httpserver
 
 import (
 	"context"
+	"io"
 	"net"
 	"net/http"
+	"runtime"
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -23,6 +25,8 @@ const (
 	longHeadBytes = 4 << 10
 	// longHeadTurns is how many long heads are parsed at once.
 	longHeadTurns = 1
+	// One TLS handshake is computed at a time for so many threads.
+	threadsPerHandshake = 4
 )
 
 // Admission bounds the connections and the requests of all of a process's HTTP ports.
@@ -34,7 +38,8 @@ const (
 //
 // Long heads (a head is the request line and the headers) are parsed one at a time. They need no
 // access key and cost a hundred times as much as short ones, so a flood of them would otherwise
-// keep the server from accepting anyone.
+// keep the server from accepting anyone. TLS handshakes take turns too, so that thousands of new
+// connections do not starve those that exist (journal/storms-of-connections.md).
 type Admission struct {
 	// Scratch is the folder for temporary files, or empty for the system's. It is set before Listen.
 	Scratch string
@@ -45,9 +50,10 @@ type Admission struct {
 	// (journal/bugs/idle-flood-closes-a-scrape.md).
 	AwaitRequests bool
 
-	connLimit *flow.ConnLimit
-	requests  *flow.Limit
-	longHeads *flow.Limit
+	connLimit  *flow.ConnLimit
+	requests   *flow.Limit
+	longHeads  *flow.Limit
+	handshakes *flow.Limit
 	// largestReserve is what a request that is alone can surely get.
 	largestReserve int64
 	watcher        tcp.Watcher
@@ -60,9 +66,10 @@ type Admission struct {
 func NewAdmission(rt task.Runtime, connections int) *Admission {
 	capacity, operatorRoom := int64(connections)*connBytes, int64(min(operatorRequests, connections/16))*connBytes
 	return &Admission{
-		connLimit: flow.NewConnLimit(capacity),
-		requests:  flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
-		longHeads: flow.NewSemaphore(rt, longHeadTurns),
+		connLimit:  flow.NewConnLimit(capacity),
+		requests:   flow.NewLimit(rt, flow.Config{Capacity: capacity / 8 * 7, OperatorRoom: operatorRoom}),
+		longHeads:  flow.NewSemaphore(rt, longHeadTurns),
+		handshakes: flow.NewSemaphore(rt, int64(max(runtime.GOMAXPROCS(0)/threadsPerHandshake, 1))),
 
 		largestReserve: capacity / 2,
 		stamps:         newStamps(),
@@ -158,14 +165,26 @@ func (c *conn) beforeRead() (longHead bool) {
 	return c.received >= longHeadBytes
 }
 
-// awaitTurn waits until more of a long head, which has just been read, may be parsed. The
-// turn ends at the next read or write, so no client can keep it by standing still.
-func (c *conn) awaitTurn() error {
-	turn, err := c.admission.longHeads.Acquire(c.open, c.address, 1)
+// awaitTurn waits until what has just been read may be worked on. The turn
+// ends at the next read or write, so no client can keep it by standing still.
+func (c *conn) awaitTurn(turns *flow.Limit) error {
+	turn, err := turns.Acquire(c.open, c.address, 1)
 	if err != nil {
 		return net.ErrClosed
 	}
 	c.turn.Store(&turn)
+	return nil
+}
+
+// awaitHandshakeTurn spends nothing on a client that has given up meanwhile, and has probably dialled again.
+func (c *conn) awaitHandshakeTurn() error {
+	if err := c.awaitTurn(c.admission.handshakes); err != nil {
+		return err
+	}
+	if c.age.records.count == 1 && c.age.inbox.PeerLeft() {
+		return io.EOF
+	}
+	runtime.Gosched() // Go runs a goroutine that was just woken before all others, so the turns would keep their thread.
 	return nil
 }
 

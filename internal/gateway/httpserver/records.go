@@ -16,6 +16,8 @@ type records struct {
 	beganAt time.Time
 	// resumedFrom is the beginning of the record that the last read continued, or zero.
 	resumedFrom time.Time
+	// endedHandshake is set if the last read has completed a record of a handshake's dear part, which TLS 1.3 does not hide.
+	endedHandshake bool
 }
 
 // limit keeps a read that continues a record from going beyond it. The records behind it may have been sent much later.
@@ -38,7 +40,8 @@ func (r *records) mayEndInAlert() bool {
 }
 
 func (r *records) note(data []byte, at time.Time) {
-	if r.resumedFrom = (time.Time{}); r.filled > 0 {
+	const handshakeType = 22
+	if r.resumedFrom, r.endedHandshake = (time.Time{}), false; r.filled > 0 {
 		r.resumedFrom = r.beganAt
 	}
 	for len(data) > 0 {
@@ -51,7 +54,7 @@ func (r *records) note(data []byte, at time.Time) {
 		}
 		count := min(r.left, len(data))
 		if data, r.left = data[count:], r.left-count; r.left == 0 && r.filled == len(r.header) {
-			r.filled = 0
+			r.filled, r.endedHandshake = 0, r.endedHandshake || r.header[0] == handshakeType
 		}
 	}
 }
