@@ -27,9 +27,10 @@ type Appends struct {
 	Burst int
 	// Pulse, if set, offers twice the rate for that long and then nothing for as long, again and again.
 	Pulse time.Duration
-	// Surge, if set, offers twice the rate for that long in the middle of the load.
+	// Surge, if set, offers SurgeFactor times the rate, or twice, for that long in the middle of the load.
 	// The report then judges how the cluster bore that, and not whether it was settled.
-	Surge time.Duration
+	Surge       time.Duration
+	SurgeFactor float64
 	// Connections bounds the appends in flight, if not to the usual number.
 	Connections int
 	// ReadShare is the number of reads for each append.
@@ -72,16 +73,13 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 	s := files.session
 	requestRate, connections := a.Rate/float64(perRequest), cmp.Or(a.Connections, Connections)
 	s.allowConnections(connections)
-	if s.report.Title += a.describePace(); a.Pulse > 0 || a.Surge > 0 {
-		s.prepareFor(highestPace * requestRate)
-	} else {
-		s.prepareFor(requestRate)
-	}
+	s.report.Title += a.describePace()
+	s.prepareFor(a.highestPace() * requestRate)
 	keeper := &logVerifier{archive: files, settle: a.Settle}
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
 	appends, reads, overwrites := newMeter(s.observe), newMeter(s.observe), newMeter(s.observe)
-	appends.weight, appends.connections, appends.pace = int64(perRequest), connections, a.pace
+	appends.weight, appends.connections, appends.pace, appends.highestPace = int64(perRequest), connections, a.pace, a.highestPace()
 	reads.connections, overwrites.connections = connections/8+1, connections/8+1
 
 	group, running := errgroup.WithContext(ctx)

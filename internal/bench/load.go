@@ -23,8 +23,6 @@ const (
 	// Connections is the usual bound on an open loop's requests in flight. Beyond it
 	// requests wait in the schedule, and their latency runs.
 	Connections = 8192
-	// highestPace is the most by which a meter's pace may multiply the rate.
-	highestPace = 2
 	// maxQueueing is how long a request waits so before it fails unsent.
 	maxQueueing = 10 * time.Second
 	// shortestSleep makes a fast loop send in small bursts, which saves wake-ups.
@@ -68,10 +66,10 @@ func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration,
 	// Until heldUntil the cluster kept the driver waiting; later delay is the driver's own.
 	var heldUntil time.Time
 	for elapsed := 0.0; rate > 0 && ctx.Err() == nil; {
-		if elapsed += rand.ExpFloat64() / (rate * highestPace); elapsed >= duration.Seconds() {
+		if elapsed += rand.ExpFloat64() / (rate * m.highestPace); elapsed >= duration.Seconds() {
 			return
 		}
-		if rand.Float64()*highestPace >= m.pace(elapsed) { // Thinning leaves the arrivals random at any pace.
+		if rand.Float64()*m.highestPace >= m.pace(elapsed) { // Thinning leaves the arrivals random at any pace.
 			continue
 		}
 		due := m.start.Add(time.Duration(elapsed * float64(time.Second)))

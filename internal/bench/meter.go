@@ -39,9 +39,10 @@ type meter struct {
 	// weight is how many requests each one counts as: a batch, as its appends.
 	weight int64
 	// connections bounds an open loop's requests in flight, and pace multiplies its rate
-	// at each moment.
+	// at each moment, by highestPace at most.
 	connections int
 	pace        func(elapsedSeconds float64) float64
+	highestPace float64
 
 	mu       task.BriefMutex
 	seconds  []*counts
@@ -79,7 +80,7 @@ type Interval struct {
 
 func newMeter(observe func(error)) *meter {
 	return &meter{
-		start: time.Now(), observe: observe, weight: 1, connections: Connections, pace: func(float64) float64 { return 1 },
+		start: time.Now(), observe: observe, weight: 1, connections: Connections, pace: func(float64) float64 { return 1 }, highestPace: 2,
 		lateness: newHistogram(), refusals: newHistogram(),
 	}
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"sync"
@@ -12,21 +13,33 @@ const (
 	CalmAroundSurge = 10 * time.Second
 
 	surgeShareBound = 0.9
+	surgeP99Bound   = 200 * time.Millisecond
 	recoveryBound   = 5 // seconds
 
 	throughCondition  = "at least 90 % of the rate gets through the surge"
+	takenCondition    = "what gets through has a p99 of at most 200 ms"
 	refusalCondition  = "the rest gets 429, with a p99 of at most 50 ms"
 	recoveryCondition = "all is normal 5 s after the surge"
 )
+
+func (a Appends) highestPace() float64 {
+	switch {
+	case a.Surge > 0:
+		return cmp.Or(a.SurgeFactor, 2)
+	case a.Pulse > 0:
+		return 2
+	}
+	return 1
+}
 
 // pace multiplies the rate at a moment of the load.
 func (a Appends) pace(elapsedSeconds float64) float64 {
 	from, to := a.surgeSeconds()
 	switch {
 	case a.Pulse > 0:
-		return highestPace * (1 - math.Mod(math.Floor(elapsedSeconds/a.Pulse.Seconds()), 2))
+		return a.highestPace() * (1 - math.Mod(math.Floor(elapsedSeconds/a.Pulse.Seconds()), 2))
 	case elapsedSeconds >= float64(from) && elapsedSeconds < float64(to):
-		return highestPace
+		return a.highestPace()
 	}
 	return 1
 }
@@ -36,7 +49,7 @@ func (a Appends) describePace() string {
 	case a.Pulse > 0:
 		return fmt.Sprintf(", as twice that rate for %v in every %v", a.Pulse, 2*a.Pulse)
 	case a.Surge > 0:
-		return fmt.Sprintf(", and twice that rate from second %d to %d", from, to)
+		return fmt.Sprintf(", and %g times that rate from second %d to %d", a.highestPace(), from, to)
 	}
 	return ""
 }
@@ -70,6 +83,7 @@ func (a Appends) judgeSurge(r *Report, appends *meter) {
 	before := appends.interval(0, from)
 	r.require("all is normal before the surge", before.normal(), "p99 %.1f ms, %d of %d failed", before.P99, before.Failed, before.Requests)
 	r.require(throughCondition, through >= surgeShareBound*a.Rate, "%.0f %%", 100*through/a.Rate)
+	r.require(takenCondition, surge.P99 <= milliseconds(surgeP99Bound), "%.1f ms", surge.P99)
 	otherwise := surge.Failed - surge.Refused
 	r.require(refusalCondition,
 		float64(otherwise) <= failureShareBound*float64(surge.Requests) && refusalP99 <= milliseconds(appendP99Bound),

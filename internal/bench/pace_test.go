@@ -61,6 +61,7 @@ func TestASurgeIsJudgedByWhatGetsThroughAndHowSoonItIsOver(t *testing.T) {
 	}{
 		"sheds the excess":  {2, tooMany, quick, 25, nil},
 		"collapses":         {3, tooMany, quick, 0, []string{throughCondition}},
+		"queues":            {2, tooMany, quick, -1, []string{takenCondition}},
 		"refuses slowly":    {2, tooMany, slow, 0, []string{refusalCondition}},
 		"fails in any way":  {2, errors.New("broken"), quick, 0, []string{refusalCondition}},
 		"recovers too late": {2, tooMany, quick, 26, []string{recoveryCondition}},
@@ -72,6 +73,8 @@ func TestASurgeIsJudgedByWhatGetsThroughAndHowSoonItIsOver(t *testing.T) {
 			switch {
 			case second >= 10 && second < 20 && requests.Add(1)%c.oneIn != 0:
 				return c.failsAfter, c.failure
+			case second >= 10 && second < 20 && c.slowUntil < 0: // Only the surge is slow.
+				return 2 * slow, nil
 			case second >= 20 && second < c.slowUntil:
 				return slow, nil
 			}

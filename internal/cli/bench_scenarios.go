@@ -21,6 +21,9 @@ func (b *benchVerbs) appendsCommand() *cobra.Command {
 			if quick {
 				s.Settle = 0
 			}
+			if s.SurgeFactor != 0 && (s.Surge == 0 || s.SurgeFactor <= 1) {
+				return new(bench.Report), usagef("--surge-factor needs --surge, and must be over 1")
+			}
 			if s.Surge > 0 && (s.Rate == 0 || s.Pulse > 0 || s.Duration < s.Surge+2*bench.CalmAroundSurge) {
 				return new(bench.Report), usagef("--surge needs --rate, no --pulse, and a --duration at least %v longer", 2*bench.CalmAroundSurge)
 			}
@@ -44,9 +47,9 @@ settled if
     after its last write a file has at most 32 pieces plus one a MiB.
 Without --rate, it searches for the highest settled rate, which takes some minutes.
 
-With --surge, the cluster is judged instead by how it bears twice the rate: 90 % of
---rate must get through, the rest must get 429 with a p99 of 50 ms, and all must be
-normal again 5 s later.
+With --surge, the cluster is judged instead by how it bears twice the rate, or
+--surge-factor times: 90 % of --rate must get through with a p99 of 200 ms, the rest
+must get 429 with a p99 of 50 ms, and all must be normal again 5 s later.
 
 The figure longest_pause_ms is the longest that a file took no writes, for a run in
 which you kill or freeze a node. Files are rotated, and verified and deleted once
@@ -74,6 +77,7 @@ behind is done.`
 	flags.Var(positive(&s.Burst), "burst", "appends that each file gets in its turn, within 20 s (default: Zipf's law)")
 	flags.DurationVar(&s.Pulse, "pulse", 0, "offer twice the rate for this long, then nothing for as long, and so on")
 	flags.DurationVar(&s.Surge, "surge", 0, "offer twice the rate for this long, in the middle of the load")
+	flags.Var(positive(&s.SurgeFactor), "surge-factor", "how many times the rate a surge offers (default: 2)")
 	flags.Var(positive(&s.Connections), "connections", "the most appends in flight, each on a connection of its own")
 	flags.Float64Var(&s.ReadShare, "reads", s.ReadShare, "reads for each append; a tenth of them are scans")
 	// --overwrites and --expiring only shape the load, and are off because the usual one is plain appends. Use them for

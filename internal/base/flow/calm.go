@@ -6,7 +6,7 @@ const (
 	// A Shedder remembers mostSamples, and knows little of the load with under fewestSamples.
 	mostSamples, fewestSamples = 200, 30
 	// A load of under a restShare of the present one tells little about it.
-	restShare = 1.0 / 3
+	restShare = 0.1
 )
 
 // calmRates are the requests a second in the latest samples without a queue, oldest first.

@@ -88,8 +88,8 @@ type account struct {
 	holding
 	key     Key
 	waiters []*waiter
-	// permits counts its requests in the Limit's Shedder, if there is one.
-	permits int
+	// writes counts those that it has in the Limit's Shedder, if there is one.
+	writes int
 }
 
 // NewLimit returns a Limit of which nothing is held.
@@ -290,7 +290,7 @@ func (l *Limit) account(key Key) *account {
 }
 
 func (l *Limit) forgetIfIdle(a *account) {
-	if a.key != NoKey && a.held == 0 && len(a.waiters) == 0 && a.permits == 0 {
+	if a.key != NoKey && a.held == 0 && len(a.waiters) == 0 && a.writes == 0 {
 		delete(l.accounts, a.key)
 		l.spare = a
 	}

@@ -8,12 +8,12 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 )
 
-// Shedder is a Limit that also adapts to the speed of whatever serves its requests. A Limit
-// alone is sized for bursts and pauses, so under a lasting overload it holds a long queue, in
-// which every request grows old. A Shedder then bounds the requests in flight to as many as
-// are served promptly (overload.go), and refuses the others at once.
+// Shedder is a Limit that also adapts to the speed of whatever serves its requests. A Limit alone is sized for
+// bursts and pauses, so under a lasting overload it holds a long queue, in which every request grows old. A Shedder
+// then lets only as many be in flight as are served promptly (overload.go). A key that has its share of those
+// is refused at once. The others wait for the next place, and take turns.
 //
-// It suits requests that all take about as long, and that never wait for a client.
+// It suits requests that never wait for a client, and are made of writes that all take about as long.
 type Shedder struct {
 	// Limit is for metrics. It counts the Shedder's refusals too.
 	Limit *Limit
@@ -23,7 +23,10 @@ type Shedder struct {
 
 	// The Limit's mutex guards these too, so that a request takes one lock as it comes and one as it goes.
 	overload overload
-	// keys counts those that have requests in the Limit or waiting for it.
+	queue    Turns[*Permit]
+	// ticking is set while a timer will look at the queue, which otherwise moves only when a request comes or goes.
+	ticking bool
+	// keys counts those that have permits.
 	keys int
 	// askers counts only while there is a backlog.
 	askers askers
@@ -34,36 +37,52 @@ func NewShedder(rt task.Runtime, config Config) *Shedder {
 	return &Shedder{Limit: NewLimit(rt, config), overload: newOverload(rt.Elapsed())}
 }
 
-// NoteBacklog says how many requests wait for their turn to ask, and for how long the first of them has. They count as in flight, and that
-// time as latency. It is for a caller that finishes its requests before it begins others, and so has its queue in front of the Shedder.
+// NoteBacklog says how many requests wait for their turn to ask, and how long that takes. It is
+// for a caller that finishes its requests before it begins others, and so has a queue in front of the Shedder.
 func (s *Shedder) NoteBacklog(requests int, waited time.Duration) {
 	s.Limit.mu.Lock()
 	defer s.Limit.mu.Unlock()
 	s.overload.backlog, s.overload.backlogWait = requests, waited
 }
 
-// Permit is a request that a Shedder has let in. It must be released, once.
+// Permit is a request that a Shedder has let in. It must be released, once, after it has started.
 type Permit struct {
 	shedder *Shedder
 	claim   Claim
+	writes  int
 	began   time.Duration
+	starter Starter
 }
 
-// Acquire is like that of a Limit. After an error there is nothing to release.
-func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, error) {
-	l, permit := s.Limit, Permit{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
+// Starter is a request that no goroutine waits for. Start is called on any goroutine, and must not block.
+type Starter interface{ Start() }
+
+type wakeUp chan struct{}
+
+func (w wakeUp) Start() { close(w) }
+
+// Acquire is like that of a Limit, for a request with so many writes, at least one. After an error there is nothing to release.
+func (s *Shedder) Acquire(ctx context.Context, key Key, writes int, weight int64) (Permit, error) {
+	l, now := s.Limit, s.Limit.rt.Elapsed()
+	permit := Permit{shedder: s, claim: l.Claim(key), writes: writes}
 	l.mu.Lock()
-	a := l.account(key)
-	if s.refuses(key, a, permit.began) {
-		l.forgetIfIdle(a)
+	if s.refuses(key, now) {
 		l.mu.Unlock()
-		l.noteRefusal(key)
 		return Permit{}, ErrOverloaded
 	}
-	s.admit(key, a, permit.began)
-	grown := permit.claim.growAtOnce(a, weight)
-	if l.mu.Unlock(); grown {
-		return permit, nil
+	a := l.account(key)
+	if s.letIn(&permit, a, now) {
+		grown := permit.claim.growAtOnce(a, weight)
+		if l.mu.Unlock(); grown {
+			return permit, nil
+		}
+	} else {
+		waiting, started := permit, make(wakeUp)
+		waiting.starter = started
+		s.enqueue(&waiting)
+		s.unlockAndDispatch(now)
+		l.rt.Wait(context.Background(), started, task.Forever) // The queue is short, and moves at the assured rate at least.
+		permit = waiting
 	}
 	if err := permit.claim.Grow(ctx, weight); err != nil {
 		permit.Release()
@@ -72,18 +91,30 @@ func (s *Shedder) Acquire(ctx context.Context, key Key, weight int64) (Permit, e
 	return permit, nil
 }
 
-// TryAcquire is Acquire that never waits. Its failure does not count as a refusal.
-func (s *Shedder) TryAcquire(key Key, weight int64) (_ Permit, ok bool) {
-	l, permit := s.Limit, Permit{s, s.Limit.Claim(key), s.Limit.rt.Elapsed()}
+// Begin is Acquire for one write, and never waits. It fills the permit in and has the request started, at once or in its turn.
+// It fails with ErrOverloaded as Acquire would, and otherwise reports false if the Limit has no room now.
+func (s *Shedder) Begin(permit *Permit, key Key, weight int64, request Starter) (begun bool, _ error) {
+	l, now := s.Limit, s.Limit.rt.Elapsed()
+	*permit = Permit{shedder: s, claim: l.Claim(key), writes: 1, starter: request}
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	a := l.account(key)
-	if s.refuses(key, a, permit.began) || !permit.claim.growAtOnce(a, weight) {
-		l.forgetIfIdle(a)
-		return Permit{}, false
+	if s.refuses(key, now) {
+		l.mu.Unlock()
+		return false, ErrOverloaded
 	}
-	s.admit(key, a, permit.began)
-	return permit, true
+	a := l.account(key)
+	switch {
+	case !permit.claim.growAtOnce(a, weight):
+		l.forgetIfIdle(a)
+		l.mu.Unlock()
+		return false, nil
+	case s.letIn(permit, a, now):
+		l.mu.Unlock()
+		request.Start()
+	default:
+		s.enqueue(permit)
+		s.unlockAndDispatch(now)
+	}
+	return true, nil
 }
 
 // Sheds refuses a request that Acquire would refuse now, before its caller has spent anything on it.
@@ -91,30 +122,40 @@ func (s *Shedder) Sheds(key Key) bool {
 	if !s.shedding.Load() {
 		return false
 	}
-	l, now := s.Limit, s.Limit.rt.Elapsed()
-	l.mu.Lock()
-	a := l.account(key)
-	refused := s.refuses(key, a, now)
-	l.forgetIfIdle(a)
-	if l.mu.Unlock(); refused {
-		l.noteRefusal(key)
-	}
-	return refused
+	now := s.Limit.rt.Elapsed()
+	s.Limit.mu.Lock()
+	defer s.Limit.mu.Unlock()
+	return s.refuses(key, now)
 }
 
-// refuses spares a key that has no more than an equal share, so that the excess is taken from those who cause it.
+// refuses spares a key that has less than an equal share, so that the excess is taken from those who cause it.
 // Behind a backlog, too few may be in flight to show the shares.
-func (s *Shedder) refuses(key Key, a *account, now time.Duration) bool {
+func (s *Shedder) refuses(key Key, now time.Duration) bool {
 	o := &s.overload
-	refused := o.full(now) && (a.permits*s.keys >= o.limit || o.inFlight < o.limit && s.askers.hasShare(key))
-	if refused {
-		o.refusedAt = now
-		s.noteAsker(key)
+	if s.queue.Len() > 0 {
+		o.boundAt = now
 	}
-	if shedding := o.limit > 0; shedding != s.shedding.Load() {
-		s.shedding.Store(shedding)
+	sheds := o.sheds(now)
+	if sheds != s.shedding.Load() {
+		s.shedding.Store(sheds)
 	}
-	return refused
+	if !sheds {
+		return false
+	}
+	writes := 1
+	if a := s.Limit.accounts[key]; a != nil {
+		writes += a.writes
+	} else if key == NoKey {
+		writes += s.Limit.unkeyed.writes
+	}
+	full := !o.hasRoom(now) && writes*s.keys > o.limit && o.requests+s.queue.Len() >= sparedRequests
+	if !full && (!o.backlogged(now) || !s.askers.hasShare(key)) {
+		return false
+	}
+	o.boundAt, s.Limit.lastRefused = now, key
+	s.Limit.refusals++
+	s.noteAsker(key)
+	return true
 }
 
 func (s *Shedder) noteAsker(key Key) {
@@ -123,12 +164,45 @@ func (s *Shedder) noteAsker(key Key) {
 	}
 }
 
-func (s *Shedder) admit(key Key, a *account, now time.Duration) {
-	s.noteAsker(key)
-	s.overload.begin(now)
-	if a.permits++; a.permits == 1 {
+// letIn counts a request that is not refused, and reports whether it may start at once.
+func (s *Shedder) letIn(p *Permit, a *account, now time.Duration) bool {
+	if s.noteAsker(a.key); a.writes == 0 {
 		s.keys++
 	}
+	if a.writes += p.writes; s.queue.Len() > 0 || !s.overload.hasRoom(now) {
+		return false
+	}
+	p.began = now
+	s.overload.begin(now, p.writes)
+	return true
+}
+
+func (s *Shedder) enqueue(p *Permit) { s.queue.Push(p.claim.key, p, p.writes) }
+
+// unlockAndDispatch starts the requests whose turn has come.
+func (s *Shedder) unlockAndDispatch(now time.Duration) {
+	var room [8]Starter
+	due := room[:0]
+	for s.queue.Len() > 0 && s.overload.hasRoom(now) {
+		p := s.queue.Pop()
+		p.began, s.overload.boundAt, due = now, now, append(due, p.starter)
+		s.overload.begin(now, p.writes)
+	}
+	if s.queue.Len() > 0 && !s.ticking {
+		s.ticking = true
+		s.Limit.rt.AfterFunc(assuredBurst/2, s.tick)
+	}
+	s.Limit.mu.Unlock()
+	for _, request := range due {
+		request.Start()
+	}
+}
+
+func (s *Shedder) tick() {
+	now := s.Limit.rt.Elapsed()
+	s.Limit.mu.Lock()
+	s.ticking = false
+	s.unlockAndDispatch(now)
 }
 
 // Began returns the Runtime.Elapsed at which it was asked for.
@@ -138,11 +212,11 @@ func (p *Permit) Began() time.Duration { return p.began }
 func (p *Permit) Release() {
 	s, l, now := p.shedder, p.shedder.Limit, p.shedder.Limit.rt.Elapsed()
 	l.mu.Lock()
-	defer l.mu.Unlock()
 	a := l.account(p.claim.key)
-	if a.permits--; a.permits == 0 {
+	if a.writes -= p.writes; a.writes == 0 {
 		s.keys--
 	}
-	s.overload.end(now, now-p.began, s.keys)
+	s.overload.end(now, now-p.began, p.writes, s.keys)
 	p.claim.giveBack(a, p.claim.held)
+	s.unlockAndDispatch(now)
 }

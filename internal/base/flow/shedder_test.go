@@ -10,7 +10,6 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/sim"
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 const (
@@ -113,7 +112,7 @@ func (m *model) begin(key flow.Key) (_ flow.Permit, rest time.Duration, _ error)
 		m.waiting = m.waiting[1:]
 	}
 	m.compute(m.readCost)
-	permit, err := m.shedder.Acquire(context.Background(), key, 1)
+	permit, err := m.shedder.Acquire(context.Background(), key, 1, 1)
 	if err == nil && m.entry != nil { // In the event loop, only a third comes after the other nodes.
 		m.compute(rest - serveCost/3)
 		rest = serveCost / 3
@@ -176,7 +175,6 @@ func TestASurgeIsShedQuicklyAndLeavesNoQueue(t *testing.T) {
 }
 
 func TestASurgeIsShedThoughTheGatewayWasSaturatedBefore(t *testing.T) {
-	knownbug.Open(t, "saturated-gateway-sheds-no-surge")
 	const rate = int(time.Second/serveCost) * 97 / 100
 	m := runModel(t, func(m *model) {
 		m.offer("busy", slices.Concat(steady(rate, 4), steady(2*rate, 1), steady(rate, 2))...)
@@ -329,7 +327,7 @@ func TestAQuietKeyIsNotRefusedForAnothersBacklog(t *testing.T) {
 		for rt.Elapsed() < 5*time.Second {
 			for _, key := range slices.Backward(keys) {
 				task.Sleep(context.Background(), rt, 200*time.Microsecond)
-				if permit, err := shedder.Acquire(context.Background(), key, 1); err != nil {
+				if permit, err := shedder.Acquire(context.Background(), key, 1, 1); err != nil {
 					refused[key]++
 				} else {
 					permit.Release()

@@ -133,7 +133,11 @@ func (s *Stager) CommitIngested(key flow.Key, gate Gate, writes ...Write) {
 }
 
 func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
-	permit, err := s.admission.Acquire(context.Background(), key, int64(min(weight, QueueBytes/2)))
+	writes := max(len(r.writes), 1)
+	if r.ingested { // Its cost goes by its bytes, and not by the number of files.
+		writes = 1
+	}
+	permit, err := s.admission.Acquire(context.Background(), key, writes, int64(min(weight, QueueBytes/2)))
 	if err != nil {
 		refuse(r.writes, flow.ErrOverloaded)
 		return

@@ -61,10 +61,12 @@ const (
 func (s *Service) Begin(ctx context.Context, a *Begun, ready func()) {
 	a.service, a.ctx, a.reached, a.refusal, a.Request.sender = s, ctx, untouched, nil, keyring.From(ctx)
 	if a.refusal = a.receive(); a.refusal == nil && a.reached == received {
-		if a.reached = staged; s.committer.stager.Begin(&a.ticket, a.Request.sender.FlowKey(), &a.write, ready) {
+		a.reached = staged
+		begun, err := s.committer.stager.Begin(&a.ticket, a.Request.sender.FlowKey(), &a.write, ready)
+		if begun {
 			return
 		}
-		a.reached = received
+		a.reached, a.refusal = received, err
 	}
 	ready()
 }
@@ -156,6 +158,11 @@ func (a *Begun) Retry() (_ *catalog.Info, err error) {
 	defer func() { a.write.close(a.ctx, err) }()
 	info, err := a.service.committer.commit(a.ctx, &a.write)
 	return info, a.write.explain(err)
+}
+
+// Sheds refuses a small write of this length during an overload, so that an API need spend nothing on it.
+func (s *Service) Sheds(caller *keyring.Key, length int64) bool {
+	return length > 0 && length <= appends.SmallBytes && s.smallWrites.Sheds(caller.FlowKey())
 }
 
 // NoteBacklog tells the admission of small writes what waits for Begin. See flow.Shedder.

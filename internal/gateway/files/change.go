@@ -11,7 +11,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/timeindex"
-	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -139,7 +138,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 
 // shed refuses a small write during an overload, before anything has been spent on it.
 func (s *Service) shed(ctx context.Context, request *Request) error {
-	if request.Length > 0 && request.Length <= appends.SmallBytes && s.smallWrites.Sheds(request.sender.FlowKey()) {
+	if s.Sheds(request.sender, request.Length) {
 		sender.NoteRefused(ctx)
 		return ErrOverloaded
 	}

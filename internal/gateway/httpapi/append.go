@@ -69,7 +69,9 @@ func (h *handler) Begin(w http.ResponseWriter, r *http.Request, ready func()) ht
 	if token, given := a.token(); given {
 		a.caller = h.Keys.KnownToken(token)
 	}
-	if a.caller != nil {
+	if a.caller != nil && h.Files.Sheds(a.caller, r.ContentLength) {
+		a.refusal = files.ErrOverloaded
+	} else if a.caller != nil {
 		a.keyed, a.ctx = keyring.Context{Context: a.ctx, Key: a.caller}, &a.keyed
 		if _, a.refusal = a.accept(); a.refusal == nil {
 			a.refusal = a.describeAppend(&a.change.Request)

@@ -56,6 +56,9 @@ func (x *exchange) fail(err error) int {
 		x.w.WriteHeader(http.StatusNotModified)
 		return http.StatusNotModified
 	}
+	if err == files.ErrOverloaded && x.r.URL.RawQuery == "append" && !x.fromShipper && !x.answering { //nolint:errorlint // A wrapped one has more to say.
+		return x.failOverloaded()
+	}
 	if x.caller.IsPublic() && errors.Is(err, keyring.ErrForbidden) && x.r.Header.Get("Authorization") == "" {
 		err = errNoToken
 	}
@@ -96,4 +99,20 @@ func (x *exchange) fail(err error) int {
 		x.answering = x.answerJSON(p.Status, p) != nil
 	}
 	return p.Status
+}
+
+var (
+	overloadedJSON = []byte(`{"code":"overloaded","message":"` + files.ErrOverloaded.Error() + `"}` + "\n")
+	jsonType       = []string{"application/json"}
+)
+
+// failOverloaded is fail for the error that comes by the hundred thousand, just when CPU is short.
+func (x *exchange) failOverloaded() int {
+	answer := httpserver.Fields{To: x.w}
+	answer.Add("Quarry-Error", "overloaded")
+	answer.Add("Retry-After", "1")
+	x.w.Header()["Content-Type"] = jsonType
+	x.w.WriteHeader(http.StatusTooManyRequests)
+	_, _ = x.w.Write(overloadedJSON) // The server notices a broken connection.
+	return http.StatusTooManyRequests
 }

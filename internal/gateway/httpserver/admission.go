@@ -104,6 +104,7 @@ func Admit(r *http.Request, key flow.Key, caller Caller) (err error) {
 		c.request.Release()
 		return flow.ErrOverloaded
 	}
+	c.key = key
 	c.setCaller(caller)
 	c.holding.admitted.Store(true)
 	return nil

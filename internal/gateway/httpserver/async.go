@@ -54,6 +54,8 @@ type asyncRequest struct {
 	ready   func()
 	// due tells a goroutine of that, for a session that is not in the loop.
 	due task.Signal
+	// endedAtOnce is set if a request has gone from Begin to End in the worker's present turn.
+	endedAtOnce bool
 }
 
 // openAsync decides where Begin is called. The loop does so only with a whole body at hand, as no step can then wait for the client.
@@ -79,10 +81,18 @@ func (s *session) begin() step {
 		s.listNeeded()
 		s.server.loop.begun.Add(1)
 	}
-	if s.countDown(); inLoop {
+	switch {
+	case a.missing.Add(-1) > 0:
+		if inLoop {
+			return nil
+		}
+		<-a.due
+	case inLoop && a.endedAtOnce: // A pipeline must not keep its worker.
+		s.server.loop.addEnding(s)
 		return nil
+	default: // As after a refusal.
+		a.endedAtOnce = true
 	}
-	<-a.due
 	return (*session).end
 }
 
@@ -90,7 +100,7 @@ func (s *session) countDown() {
 	switch {
 	case s.async.missing.Add(-1) > 0:
 	case s.conn.inLoop:
-		s.server.loop.add(&s.server.loop.ending, s)
+		s.server.loop.addEnding(s)
 	default:
 		s.async.due.Notify()
 	}

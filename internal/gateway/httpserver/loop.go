@@ -3,11 +3,13 @@ package httpserver
 import (
 	"cmp"
 	"errors"
+	"math"
 	"os"
 	"runtime"
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/prefetch"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/tcp"
@@ -37,14 +39,17 @@ const (
 type loop struct {
 	handler AsyncHandler
 	poller  *tcp.Poller
+	clock   task.Runtime
 	// begun counts the requests between Begin and End.
 	begun atomic.Int32
 
 	mu task.BriefMutex
 	// Workers end requests before they read new ones. So in a gateway that is behind, the backlog stays in the
 	// sockets, and the few requests in progress stay in the processors' caches (journal/the-event-loop.md).
-	ending, arrived queue
-	workers         int
+	// There the keys take turns, each connection under that of its last request.
+	ending  queue
+	arrived flow.Turns[*session]
+	workers int
 	// hadBacklog is set if the handler was last told of one.
 	hadBacklog bool
 }
@@ -73,23 +78,33 @@ func (q *queue) fill(turn []*session) []*session {
 }
 
 func startLoop(handler AsyncHandler) (l *loop, err error) {
-	l = &loop{handler: handler}
+	l = &loop{handler: handler, clock: task.System()}
 	if l.poller, err = tcp.StartPoller(func() bool { return l.begun.Load() >= crowdedRequests }); err != nil {
 		return nil, err
 	}
 	return l, nil
 }
 
-// add starts a further worker only for a whole turn's work, as a thread that is woken for less costs more than it does.
-func (l *loop) add(to *queue, s *session) {
-	if to == &l.arrived {
-		s.queuedAt = task.System().Elapsed()
-	}
+func (l *loop) addArrived(s *session) {
+	s.queuedAt = l.clock.Elapsed()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if to.push(s); l.ending.length+l.arrived.length > l.workers*turnSessions && l.workers < runtime.NumCPU() {
+	l.arrived.Push(s.conn.key, s, 1)
+	l.recruit()
+}
+
+func (l *loop) addEnding(s *session) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ending.push(s)
+	l.recruit()
+}
+
+// recruit starts a further worker only for a whole turn's work, as a thread that is woken for less costs more than it does.
+func (l *loop) recruit() {
+	if l.ending.length+l.arrived.Len() > l.workers*turnSessions && l.workers < runtime.NumCPU() {
 		l.workers++
-		task.System().Go(l.work)
+		l.clock.Go(l.work)
 	}
 }
 
@@ -104,6 +119,7 @@ func (l *loop) work() {
 			if i+1 < len(taken) {
 				taken[i+1].needed.Fetch()
 			}
+			s.async.endedAtOnce = false
 			s.run(s.next)
 		}
 		if len(taken) == turnSessions {
@@ -116,15 +132,21 @@ func (l *loop) work() {
 func (l *loop) take(turn []*session) []*session {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if turn = l.arrived.fill(l.ending.fill(turn)); len(turn) == 0 {
+	earliest := time.Duration(math.MaxInt64)
+	for turn = l.ending.fill(turn); len(turn) < turnSessions && l.arrived.Len() > 0; {
+		s := l.arrived.Pop()
+		turn, earliest = append(turn, s), min(earliest, s.queuedAt)
+	}
+	if len(turn) == 0 {
 		l.workers--
 	}
-	if first := l.arrived.first; first != nil {
-		l.handler.NoteBacklog(l.arrived.length, task.System().Elapsed()-first.queuedAt)
-	} else if l.hadBacklog {
+	if waiting := l.arrived.Len(); waiting > 0 && earliest != math.MaxInt64 {
+		l.handler.NoteBacklog(waiting, l.clock.Elapsed()-earliest)
+		l.hadBacklog = true
+	} else if waiting == 0 && l.hadBacklog {
 		l.handler.NoteBacklog(0, 0)
+		l.hadBacklog = false
 	}
-	l.hadBacklog = l.arrived.first != nil
 	return turn
 }
 
@@ -137,7 +159,7 @@ func (s *session) joinLoop() bool {
 }
 
 // Wake ends a park.
-func (s *session) Wake() { s.server.loop.add(&s.server.loop.arrived, s) }
+func (s *session) Wake() { s.server.loop.addArrived(s) }
 
 // suitsLoop spares the move to a connection that may have been made for one request, and keeps one out whose answers may be held back.
 func (s *session) suitsLoop() bool {
