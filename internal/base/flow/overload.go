@@ -53,8 +53,8 @@ type overload struct {
 	boundAt time.Duration
 	// One write is assured in every assuredGap, and the next at assuredAt.
 	assuredGap, assuredAt time.Duration
-	// probeUntil is set during a probe, which lets in only the assured rate, and refuses nothing.
-	probeUntil time.Duration
+	// probeUntil is set during a probe, which lets in only the assured rate, and refuses nothing. Before it, a write took probedLatency.
+	probeUntil, probedLatency time.Duration
 
 	calm calmRates
 	// served is the rate of about the last half second without a probe.
@@ -209,13 +209,17 @@ func (o *overload) judgeQueue(now time.Duration, keys int) {
 		o.impose(now, max(assuredOfUsual*usual, assuredOfSurge*served))
 	case o.stood > longestPause, o.stood > probeAfter && (starting || o.served < surgeFactor*usual):
 		o.impose(now, o.served/2)
+		o.probedLatency = o.sample.mean(o.sample.latencies + o.sample.backlogWaits)
 		o.probeUntil = now + min(probeLatencies*o.sample.mean(o.sample.latencies), probeAfter) + sampleTime
 	}
 }
 
 func (o *overload) endProbeIfDue(now time.Duration) {
-	if now >= o.probeUntil {
-		o.usualLatency, o.probeUntil = o.sample.mean(o.sample.latencies), 0
+	if now < o.probeUntil {
+		return
+	}
+	o.usualLatency, o.probeUntil, o.limit = o.sample.mean(o.sample.latencies), 0, 0
+	if o.usualLatency < o.probedLatency*2/3 {
 		o.impose(now, assuredOfServed*o.served)
 	}
 }
