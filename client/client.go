@@ -45,8 +45,8 @@ type Options struct {
 	// minute by default. If it is negative, nothing is repeated.
 	RetryFor time.Duration
 	// StallTimeout is how long a gateway may neither take nor send a byte
-	// before the request moves to another: 15 s by default. Most requests leave a frozen
-	// gateway sooner, once it has ignored a health check that another gateway answered.
+	// before the request moves to another: 15 s by default. Most requests leave a gateway that is
+	// frozen or cut off within half a second, once it has failed a health check that another gateway passed.
 	StallTimeout time.Duration
 	// Transport replaces the client's own, and with it the cluster's CA.
 	Transport http.RoundTripper
@@ -108,24 +108,35 @@ func New(cluster Cluster, options Options) (*Client, error) {
 	if len(c.gateways) == 0 {
 		return nil, errors.New("the cluster has no gateway")
 	}
-	c.balancer = balance.New(len(c.gateways), c.probe)
+	c.balancer = balance.New(len(c.gateways), c.isReady)
 	c.balancer.RouteByCell(c.gateways, c.askCells)
 	return c, nil
 }
 
 // probe takes any answer, because it asks only whether the gateway runs and can be reached.
 func (c *Client) probe(ctx context.Context, gateway int) bool {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.gateways[gateway]+"/healthz", http.NoBody)
+	return c.statusOf(ctx, gateway, "/healthz") != 0
+}
+
+// isReady asks whether the gateway also reaches its cluster.
+func (c *Client) isReady(ctx context.Context, gateway int) bool {
+	status := c.statusOf(ctx, gateway, "/readyz")
+	return status != 0 && status < http.StatusInternalServerError
+}
+
+// statusOf returns zero without an answer.
+func (c *Client) statusOf(ctx context.Context, gateway int, path string) int {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.gateways[gateway]+path, http.NoBody)
 	if err != nil {
-		return false
+		return 0
 	}
 	response, err := c.options.Transport.RoundTrip(request)
 	if err != nil {
-		return false
+		return 0
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, maxErrorBytes) // Draining keeps the connection.
-	return true
+	return response.StatusCode
 }
 
 // Load returns a client with default options for the cluster.json at path.

@@ -16,7 +16,7 @@ type hiccupingNetwork struct{ began sync.Map }
 
 func (n *hiccupingNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 	var takes time.Duration
-	if request.URL.Path != "/healthz" {
+	if request.URL.Path != "/readyz" {
 		n.began.Clear()
 		n.began.Store(request.URL.Host, time.Now())
 		takes = 3 * time.Second

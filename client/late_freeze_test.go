@@ -20,7 +20,7 @@ type freezingNetwork struct {
 
 func (n *freezingNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
 	n.first.Do(func() { n.host = request.URL.Host })
-	if request.URL.Host == n.host && (request.URL.Path != "/healthz" || time.Now().After(n.frozenAt)) {
+	if request.URL.Host == n.host && (request.URL.Path != "/readyz" || time.Now().After(n.frozenAt)) {
 		<-request.Context().Done()
 		return nil, request.Context().Err()
 	}
@@ -35,7 +35,7 @@ func TestAGatewayThatFreezesWhileARequestWaitsIsLeftPromptly(t *testing.T) {
 			if err := c.CheckBucket(t.Context(), "logs"); err != nil {
 				t.Fatal(err)
 			}
-			if after := time.Since(network.frozenAt); after < 0 || after > 2*time.Second {
+			if after := time.Since(network.frozenAt); after < 0 || after > time.Second/2 {
 				t.Errorf("a gateway that was alive for %v was left %v after it froze", aliveFor, after)
 			}
 		})

@@ -15,7 +15,7 @@ import (
 type probeCuttingNetwork struct{ requests, probes atomic.Int64 }
 
 func (n *probeCuttingNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
-	if request.URL.Path == "/healthz" {
+	if request.URL.Path == "/readyz" {
 		if n.probes.Add(1)%2 == 1 {
 			return nil, http.ErrServerClosed
 		}

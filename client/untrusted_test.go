@@ -21,7 +21,7 @@ func (n *untrustedNetwork) RoundTrip(request *http.Request) (*http.Response, err
 	if request.URL.Host == "sound" {
 		return &http.Response{StatusCode: http.StatusNoContent, Body: http.NoBody}, nil
 	}
-	if request.URL.Path != "/healthz" {
+	if request.URL.Path != "/readyz" {
 		n.refused.Add(1)
 	}
 	return nil, &tls.CertificateVerificationError{Err: x509.CertificateInvalidError{Reason: x509.Expired}}

@@ -18,7 +18,7 @@ import (
 // blindOdds sends one request in so many round-robin, so that a slow gateway's recovery is seen.
 const blindOdds = 64
 
-// Probe reports whether a gateway gives any answer to a trivial request before ctx ends.
+// Probe reports whether a gateway shows, before ctx ends, that it can serve. Its /readyz does.
 type Probe func(ctx context.Context, gateway int) bool
 
 // Balancer is safe for concurrent use, and holds nothing that needs closing.

@@ -13,9 +13,11 @@ import (
 
 const (
 	// SuspectAfter is how long to wait for a gateway before asking whether it is [Gateway.Frozen].
-	SuspectAfter = 500 * time.Millisecond
-	probeTimeout = time.Second
-	probePause   = probeTimeout / 5
+	SuspectAfter = 100 * time.Millisecond
+	// A probe gets patienceFactor times as long as answers take, but at least leastPatience and at most probeTimeout.
+	leastPatience, probeTimeout = 250 * time.Millisecond, time.Second
+	patienceFactor              = 4
+	probePause                  = leastPatience / 5
 	// A gateway that fails is left out for firstCooldown, and for twice as long each time that it fails again.
 	// The cooldown is at least cooldownPerWaste times what its failure took, so that trying it again costs little.
 	firstCooldown, longestCooldown = time.Second, 2 * time.Minute
@@ -110,9 +112,7 @@ func (g *Gateway) answersProbe() bool {
 }
 
 // answersAnyProbe repeats a probe that fails early, because one broken connection says little about a gateway.
-func (g *Gateway) answersAnyProbe() bool {
-	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
-	defer cancel()
+func (g *Gateway) answersAnyProbe(ctx context.Context) bool {
 	for !g.balancer.probe(ctx, g.Number) {
 		select {
 		case <-time.After(probePause):
@@ -123,29 +123,46 @@ func (g *Gateway) answersAnyProbe() bool {
 	return true
 }
 
-// Frozen reports whether the gateway leaves a probe unanswered for a second while another
-// gateway answers one. That tells a frozen gateway from a slow request, and from trouble at
-// this end. Callers that ask at the same time share the probes.
+// Frozen reports whether the gateway fails a probe that another gateway passes. That tells one that is frozen or
+// cut off from a slow request, and from trouble at this end or in the whole cluster. It takes a quarter of a second,
+// or up to one where answers are slow. Callers that ask at the same time share the probes.
 func (g *Gateway) Frozen() bool {
 	if len(g.balancer.gateways) == 1 || g.heardLately() {
 		return false
 	}
 	result, _, _ := g.checks.Do("", func() (any, error) {
-		ctx, cancel := context.WithCancel(context.Background())
-		defer cancel()
-		witness := make(chan bool, 1)
-		go func() { witness <- g.anotherAnswers(ctx) }()
-		if g.answersAnyProbe() {
-			g.probedAt.Store(int64(g.now()))
-			return false, nil
+		began := g.now()
+		frozen := g.failsAlone() && !g.heardLately()
+		if frozen {
+			g.Failed(g.now() - began)
 		}
-		return <-witness && !g.heardLately(), nil
+		return frozen, nil
 	})
 	frozen, _ := result.(bool)
-	if frozen {
-		g.Failed(probeTimeout)
-	}
 	return frozen
+}
+
+func (g *Gateway) failsAlone() bool {
+	began := g.now()
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	var witnessed atomic.Bool
+	go func() {
+		if took, answered := g.anotherAnswers(ctx); answered {
+			witnessed.Store(true)
+			patience := max(leastPatience, patienceFactor*max(took, g.latency.value()))
+			select {
+			case <-time.After(began + patience - g.now()):
+				cancel()
+			case <-ctx.Done():
+			}
+		}
+	}()
+	if g.answersAnyProbe(ctx) {
+		g.probedAt.Store(int64(g.now()))
+		return false
+	}
+	return witnessed.Load()
 }
 
 func (g *Gateway) heardLately() bool {
@@ -154,27 +171,25 @@ func (g *Gateway) heardLately() bool {
 }
 
 // anotherAnswers probes the soundest of the other gateways. That may be frozen too, so after each pause it adds the next, until ctx ends.
-func (g *Gateway) anotherAnswers(ctx context.Context) bool {
+func (g *Gateway) anotherAnswers(ctx context.Context) (took time.Duration, _ bool) {
 	others := slices.DeleteFunc(slices.Clone(g.balancer.gateways), func(other *Gateway) bool { return other == g })
 	rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 	slices.SortStableFunc(others, func(a, b *Gateway) int { return int(a.health.Load() - b.health.Load()) })
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	answered := make(chan struct{}, len(others))
+	answered := make(chan time.Duration, len(others))
 	for i := 0; ctx.Err() == nil; i++ {
 		if i < len(others) {
 			go func() {
-				if others[i].answersProbe() {
-					answered <- struct{}{}
+				if began := g.now(); others[i].answersProbe() {
+					answered <- g.now() - began
 				}
 			}()
 		}
 		select {
-		case <-answered:
-			return true
+		case took := <-answered:
+			return took, true
 		case <-time.After(probePause):
 		case <-ctx.Done():
 		}
 	}
-	return false
+	return 0, false
 }

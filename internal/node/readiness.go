@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -20,9 +21,11 @@ const (
 type readiness struct {
 	probe func(context.Context) error
 
+	// failing is set if the last probe has failed. Only one caller then waits for the next.
+	failing atomic.Bool
+
 	mu       sync.Mutex
 	probedAt time.Time
-	failure  error
 }
 
 // before serves /readyz in front of a port's handler, for a node that runs until ctx ends.
@@ -46,19 +49,27 @@ func (r *readiness) before(ctx context.Context, next http.Handler) http.Handler 
 }
 
 func (r *readiness) check(running context.Context) error {
-	r.mu.Lock()
+	r.refresh(running)
+	switch {
+	case running.Err() != nil:
+		return errors.New("the gateway is stopping")
+	case r.failing.Load():
+		return errors.New("the gateway gets no answer from the metadata: see quarry status")
+	}
+	return nil
+}
+
+func (r *readiness) refresh(running context.Context) {
+	if !r.failing.Load() {
+		r.mu.Lock()
+	} else if !r.mu.TryLock() {
+		return
+	}
 	defer r.mu.Unlock()
 	if time.Since(r.probedAt) > probeLife {
 		ctx, cancel := context.WithTimeout(running, probeTimeout)
 		defer cancel()
-		r.failure = r.probe(ctx)
+		r.failing.Store(r.probe(ctx) != nil)
 		r.probedAt = time.Now()
 	}
-	switch {
-	case running.Err() != nil:
-		return errors.New("the gateway is stopping")
-	case r.failure != nil:
-		return errors.New("the gateway gets no answer from the metadata: see quarry status")
-	}
-	return nil
 }

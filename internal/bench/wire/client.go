@@ -188,7 +188,8 @@ func (c *Client) probe(ctx context.Context, server int) bool {
 		return false
 	}
 	defer link.close()
-	return link.answers()
+	response, _ := link.exchange(&Request{Method: http.MethodGet, Path: "/readyz"}, nil)
+	return response.Status != 0 && response.Status < http.StatusInternalServerError
 }
 
 func (s *server) take(now time.Time) *connection {

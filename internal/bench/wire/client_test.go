@@ -21,6 +21,8 @@ func echo(w http.ResponseWriter, r *http.Request) {
 	body, _ := io.ReadAll(r.Body)
 	w.Header().Set("Quarry-Offset", r.Header.Get("Idempotency-Key"))
 	switch r.URL.Path {
+	case "/readyz":
+		w.Header().Del("Quarry-Offset")
 	case "/busy":
 		w.WriteHeader(http.StatusTooManyRequests)
 	case "/trailer":

@@ -10,7 +10,7 @@ import (
 // watch breaks the requests that wait for a frozen server, when the public client would give
 // them up. Nothing else would end them soon: a machine that loses its power closes no connection.
 func (s *server) watch(ctx context.Context, gateway *balance.Gateway) {
-	ticks := time.NewTicker(balance.SuspectAfter / 10)
+	ticks := time.NewTicker(balance.SuspectAfter / 2)
 	defer ticks.Stop()
 	for ; ctx.Err() == nil; <-ticks.C {
 		if s.waiting.Load() > 0 && gateway.Frozen() {
