@@ -85,3 +85,17 @@ func TestASearchKnowsACompressedFileUnderAnyName(t *testing.T) {
 }
 
 const bzipped = "\x42\x5a\x68\x39\x31\x41\x59\x26\x53\x59\x19\x3c\x7b\xb2\x00\x00\x04\x59\x80\x00\x10\x40\x00\x00\x20\x02\x25\x00\x40\x20\x00\x22\x03\xd4\x7a\x84\x30\x21\x09\x17\x93\xc5\xdc\x91\x4e\x14\x24\x06\x4f\x1e\xec\x80"
+
+func TestEventTimesOfAnyYearAreToldApart(t *testing.T) {
+	file, _ := begin(t)
+	var text []byte
+	var lines []foundLine
+	for _, year := range []string{"1950", "1965", "2030", "2270", "9999", "2300"} {
+		lines = append(lines, foundLine{Key: file.Key, Offset: len(text), Line: `{"time":"` + year + `-01-01T00:00:00Z"}`})
+		text = append(text, lines[len(lines)-1].Line+"\n"...)
+	}
+	file.Put(text)
+	wantFound(file, "time", "&by=event&since=1960-01-01&until=1966-01-01", lines[1:2])
+	wantFound(file, "time", "&by=event&since=2280-01-01&until=2400-01-01", lines[5:])
+	wantFound(file, "time", "&order=newest&limit=2", []foundLine{lines[4], lines[5], lines[3], lines[2], lines[1], lines[0]})
+}

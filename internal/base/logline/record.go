@@ -2,8 +2,6 @@ package logline
 
 import (
 	"bytes"
-	"math"
-	"time"
 
 	"fernhill.example/quarry/internal/base/jsonscan"
 )
@@ -32,7 +30,7 @@ const NoTime = -1
 // MayBeRecord reports whether a line that begins so can be a JSON object.
 func MayBeRecord(start []byte) bool { return jsonscan.Read(start).Peek() == '{' }
 
-// Read returns a line's own time in nanoseconds since 1970, and whether it has all the wanted fields.
+// Read returns the Position of a line's own time, and whether it has all the wanted fields.
 func (r *RecordReader) Read(line []byte) (at int64, hasFields bool) {
 	if len(line) >= MaxBytes || !MayBeRecord(line) || r.picker.OfferRecord(line) != nil {
 		return NoTime, len(r.wanted) == 0
@@ -41,15 +39,10 @@ func (r *RecordReader) Read(line []byte) (at int64, hasFields bool) {
 	for i, value := range r.picker.Values {
 		hasFields = hasFields && value.JSON != nil && string(jsonscan.TextOf(value.JSON)) == r.wanted[i].Value
 	}
-	switch second := r.picker.Time.Unix(); {
-	case r.picker.Time.IsZero():
+	if r.picker.Time.IsZero() {
 		return NoTime, hasFields
-	case second < 0:
-		return 0, hasFields
-	case second >= math.MaxInt64/int64(time.Second):
-		return math.MaxInt64 - 1, hasFields
 	}
-	return r.picker.Time.UnixNano(), hasFields
+	return Position(r.picker.Time), hasFields
 }
 
 // MayHaveFields is much quicker than Read, and false only if that would find a field missing.

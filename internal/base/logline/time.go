@@ -16,6 +16,21 @@ var TimeNames = []string{"@timestamp", "time", "timestamp", "ts", "_time", "date
 // laxLayouts are what loggers write in place of RFC 3339. Each may have a fraction of a second.
 var laxLayouts = []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"}
 
+// Position orders the times of all years by a positive number. From the third day of 1970 to the year 2200
+// that is the nanoseconds since 1970. No int64 has room for those of the other years, which count in coarser steps.
+func Position(moment time.Time) int64 {
+	const day, year2200 = int64(24 * time.Hour), 7258118400 * int64(time.Second)
+	switch second := moment.Unix(); {
+	case second < 0:
+		return day + moment.UnixMilli()
+	case second < 2*day/int64(time.Second):
+		return day + moment.UnixNano()/2
+	case second < year2200/int64(time.Second):
+		return moment.UnixNano()
+	}
+	return year2200 + moment.UnixMicro() - year2200/1000
+}
+
 // parseTime returns zero for text that is no time.
 func parseTime(text []byte) (at time.Time) {
 	const dateBytes, longestBytes = len(time.DateOnly), 64

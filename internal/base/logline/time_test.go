@@ -30,3 +30,18 @@ func TestTimesKeepTheirFractions(t *testing.T) {
 		}
 	}
 }
+
+func TestTimesOfAllYearsKeepTheirOrder(t *testing.T) {
+	var last int64
+	for _, text := range []string{
+		"0000-01-01T00:00:00+23:59", "1950-01-01T00:00:00Z", "1969-12-31T23:59:59.999Z", "1970-01-01T00:00:00Z", "1970-01-01T00:00:00.000001Z",
+		"1970-01-02T23:59:59.999999999Z", "1970-01-03T00:00:00Z", "2199-12-31T23:59:59.999999999Z", "2200-01-01T00:00:00Z", "2200-01-01T00:00:00.000001Z",
+		"2262-04-11T23:47:17Z", "2300-01-01T00:00:00Z", "9999-12-31T23:59:59-23:59",
+	} {
+		at, _ := NewRecordReader().Read([]byte(`{"time": "` + text + `"}`))
+		if at <= last {
+			t.Errorf("%s is at %d, and the time before it at %d", text, at, last)
+		}
+		last = at
+	}
+}

@@ -1,6 +1,7 @@
 package files
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"sort"
@@ -14,6 +15,8 @@ import (
 // Snapshot is one version of a file, of which many sections can be read at once. It must be closed.
 type Snapshot struct {
 	Info *catalog.Info
+	// Origin tells the name that it was found under from its others. A rename keeps it.
+	Origin uint64
 	// Span is the bytes of the period that was asked for.
 	Span Range
 
@@ -38,7 +41,7 @@ func (s *Service) snapshot(ctx context.Context, target *catalog.Target, period P
 		if err != nil {
 			return nil, err
 		}
-		snapshot := &Snapshot{Info: v.first.Result.Info, Span: span, fetcher: s.fetcher, version: v}
+		snapshot := &Snapshot{Info: v.first.Result.Info, Origin: cmp.Or(target.Origin, v.first.Origin), Span: span, fetcher: s.fetcher, version: v}
 		for nextPage := v.pages(); ; {
 			page, err := nextPage()
 			if err != nil {

@@ -57,11 +57,13 @@ func (x *exchange) periodToRead() (files.Period, error) {
 }
 
 // period returns the parameters since and until.
-func (x *exchange) period() (p files.Period, err error) {
-	if p.Since, err = x.moment("since", files.Always.Since); err != nil {
+func (x *exchange) period() (files.Period, error) { return x.periodBy(sinceEpoch) }
+
+func (x *exchange) periodBy(position func(time.Time) int64) (p files.Period, err error) {
+	if p.Since, err = x.momentBy(position, "since", files.Always.Since); err != nil {
 		return p, err
 	}
-	if p.Until, err = x.moment("until", files.Always.Until); err != nil {
+	if p.Until, err = x.momentBy(position, "until", files.Always.Until); err != nil {
 		return p, err
 	}
 	return p, p.Check()
@@ -69,6 +71,10 @@ func (x *exchange) period() (p files.Period, err error) {
 
 // moment returns a parameter that is a time, in nanoseconds since 1970, or otherwise if it is absent or empty.
 func (x *exchange) moment(parameter string, otherwise int64) (int64, error) {
+	return x.momentBy(sinceEpoch, parameter, otherwise)
+}
+
+func (x *exchange) momentBy(position func(time.Time) int64, parameter string, otherwise int64) (int64, error) {
 	if x.query.Get(parameter) == "" {
 		return otherwise, nil
 	}
@@ -76,5 +82,8 @@ func (x *exchange) moment(parameter string, otherwise int64) (int64, error) {
 	if err != nil {
 		return 0, invalid("%s: %v", parameter, err)
 	}
-	return int64(max(moment.Sub(time.Unix(0, 0)), 0)), nil // Unlike UnixNano, Sub does not wrap around.
+	return position(moment), nil
 }
+
+// sinceEpoch, unlike UnixNano, does not wrap around.
+func sinceEpoch(moment time.Time) int64 { return int64(max(moment.Sub(time.Unix(0, 0)), 0)) }

@@ -70,7 +70,11 @@ func (x *exchange) searchQuery() (q search.Query, err error) {
 	if q.LimitPerFile, err = x.number("limit-per-file", math.MaxInt64); err != nil {
 		return q, err
 	}
-	if q.Period, err = x.period(); err != nil {
+	position := sinceEpoch
+	if x.query.Get("by") == "event" {
+		position = logline.Position
+	}
+	if q.Period, err = x.periodBy(position); err != nil {
 		return q, err
 	}
 	if q.File, err = x.fileID(); err != nil {

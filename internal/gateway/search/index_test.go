@@ -358,3 +358,20 @@ func TestTheNewestLinesComeOnceForEachNameThoughTheirFileIsRenamed(t *testing.T)
 		s.Check(linked == 4*lines, "four names gave %d lines, and one %d", linked, lines)
 	})
 }
+
+func TestTheNewestLinesComeOnceForEachNameThoughAnotherNameChanges(t *testing.T) {
+	play(t, rig.Shape{}, 1, func(s *story) {
+		s.Must(s.Append("default/in/log", []byte("first\nsecond\n")))
+		q := search.Query{Bucket: "default", Prefix: "in/", Period: files.Always, Newest: true, Limit: 1, LimitPerFile: math.MaxInt64}
+		q.Encode = func(record []byte, m search.Match) []byte { return strconv.AppendInt(record, m.Offset, 10) }
+		change(s.Cluster, catalog.Verb_VERB_LINK, "in/log", "out/link")
+		var found collector
+		for range 2 {
+			_, err := s.service.Search(context.Background(), q, &found)
+			s.Must(err)
+			_ = s.Write(catalog.Verb_VERB_DELETE, "default/out/link", 0, nil) // It is gone the second time.
+			q.After = found.cursor
+		}
+		s.Check(slices.Equal(found.records, []string{"6", "0"}), "the lines were at %v", found.records)
+	})
+}

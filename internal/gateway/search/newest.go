@@ -8,8 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/lineindex"
 	"fernhill.example/quarry/internal/base/logline"
@@ -196,15 +194,11 @@ func (o *round) offerAll(s *segment) error {
 	if err != nil {
 		return err
 	}
-	var name uint64
-	if s.source.Info.OtherNames > 0 {
-		name = xxhash.Sum64String(s.source.key)
-	}
 	for _, f := range s.found {
 		if f.at == logline.NoTime {
 			f.at, seconds = seconds[0]*int64(time.Second), seconds[1:]
 		}
-		o.offer(rank{f.at, s.source.Info.File, f.offset, name}, func() []byte { return slices.Clone(s.record(f)) })
+		o.offer(rank{f.at, s.source.Info.File, f.offset, s.source.Origin}, func() []byte { return slices.Clone(s.record(f)) })
 	}
 	return nil
 }

@@ -21,16 +21,16 @@ import (
 // A round keeps at most so many lines, and so many bytes of them.
 const mostShortlisted, shortlistBytes = 1 << 16, 16 << 20
 
-// rank orders the lines of all files, by time first. Name is the hash of a key if a file has several. Otherwise it is zero, so that a rename moves no line.
+// rank orders the lines of all files, by time first. Origin stands for one of a file's names, so that no rename, link or deletion of a name moves a line.
 type rank struct {
 	At     int64
 	File   uint64
 	Offset int64
-	Name   uint64
+	Origin uint64
 }
 
 func (r rank) compare(other rank) int {
-	return cmp.Or(cmp.Compare(r.At, other.At), cmp.Compare(r.File, other.File), cmp.Compare(r.Offset, other.Offset), cmp.Compare(r.Name, other.Name))
+	return cmp.Or(cmp.Compare(r.At, other.At), cmp.Compare(r.File, other.File), cmp.Compare(r.Offset, other.Offset), cmp.Compare(r.Origin, other.Origin))
 }
 
 type ranked struct {
