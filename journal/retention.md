@@ -29,9 +29,10 @@ A link is refused although it harms no byte, as nobody could remove its name. Ne
 
 An append's answer is a row of fixed length, which now has 90 bytes and not 82. Without the new number, each answer about a retained file would have been sent whole.
 
-## What copying needed
+## What Quarry's own programs needed
 
 - **Drafts** lie under their file's prefix on purpose, so a restore of a sparse file would have locked its own draft. A draft's name now protects nothing. No retained file can get there, as it cannot lose its real name.
+- **The same goes for the probe of `quarry up` and a mount's claim on a folder,** which I first missed. A retained probe kept the cluster from starting, and a retained claim made the next `mv` of that folder wait for years.
 - **`sync --from` replaces a log that has grown,** which a retained copy refuses. Letting the gateway compare the old bytes and then put would have let an admin rewrite their times.
   So an import can now add the rest, and the shard keeps the dates and the retention from going back.
 

@@ -11,6 +11,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/entry"
 )
 
 const (
@@ -20,7 +21,7 @@ const (
 	usedHealthTimeout = 15 * time.Second
 
 	// probeKey is always the same, so a probe that was interrupted is replaced by the next.
-	probeKey = ".quarry-ready"
+	probeKey = entry.ReadyProbe
 	probeTTL = 10 * time.Minute
 )
 

@@ -75,7 +75,7 @@ func TestNoRequestOfAnAdminGetsRoundARetention(t *testing.T) {
 	until := retainedUntil(t, admin("HEAD kept/old", ""))
 	for _, step := range [][]string{
 		{"POST kept/old?append", "a"}, {"PATCH kept/old?offset=11", "b"}, {"POST kept/old?tier=cold", ""}, {"POST kept/old?expiry", "", "Quarry-TTL: none"},
-		{"PUT kept/old?import", `{"size": 13, "after": 12, "replace": true, ` + past + "}\nc"},
+		{"PUT kept/old?import", `{"size": 13, "after": 12, "replace": true, "etag": "forged", ` + past + "}\nc"},
 	} {
 		admin(step[0], step[1], step[2:]...).Want(t, 200)
 		next := retainedUntil(t, admin("HEAD kept/old", ""))
@@ -90,7 +90,9 @@ func TestNoRequestOfAnAdminGetsRoundARetention(t *testing.T) {
 		}
 		return nil
 	})
-	admin("GET kept/old", "").WantBody(t, []byte("0123456789abc"))
+	if read := admin("GET kept/old", "").WantBody(t, []byte("0123456789abc")); read.Header.Get("ETag") == `"forged"` {
+		t.Error("an import has chosen the ETag")
+	}
 	admin("PUT kept/later", "").Want(t, 200)
 	admin("DELETE kept/later", "").Want(t, 204)
 }

@@ -33,6 +33,7 @@ func TestUpStopsEveryNodeAndBringsTheSameClusterBack(t *testing.T) {
 	files := writeSample(t, cluster, "files")
 	once := cluster.File(t, "once").Append([]byte("once"), "Idempotency-Key: once", "Quarry-TTL: 3600")
 	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/made", nil).Want(t, 200)
+	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/default", []byte(`{"rules": [{"prefix": "", "retain_seconds": 3600}]}`)).Want(t, 200) // It must spare the probe.
 	for _, signal := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
 		for _, name := range []string{"store-1", "meta-2", "gateway-2"} {
 			cluster.Node(name).Restart(t)

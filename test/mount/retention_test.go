@@ -17,12 +17,16 @@ func TestARetainedFileOnlyGrowsThroughAMount(t *testing.T) {
 	h := mount(t, cluster)
 	h.shell("mkdir kept; echo wired 900 > kept/log; echo more >> kept/log; touch kept/log; echo forged > other; cp -p other kept/copy")
 	for _, script := range []string{
-		"rm kept/log", "mv kept/log out", "mv other kept/log", "mv kept moved", "ln kept/log link", "cp other kept/log", "truncate -s 5 kept/log",
+		"rm kept/log", "mv kept/log out", "mv other kept/log", "mv kept moved", "mv kept moved", "ln kept/log link", "cp other kept/log", "truncate -s 5 kept/log",
 		"echo 1 | dd of=kept/log bs=1 seek=6 count=1 conv=notrunc,fsync", "sed -i s/9/1/ kept/log",
 	} {
 		if output, err := h.command("export LC_ALL=C; " + script).CombinedOutput(); err == nil || !strings.Contains(string(output), "Operation not permitted") {
 			t.Errorf("%s ends with %v: %s", script, err, output)
 		}
+	}
+	h.shell("mkdir new; echo line > new/log; mv new kept/first")
+	if listing := h.shell(quarry(t, cluster) + " ls -r default/"); strings.Contains(listing, "renaming") {
+		t.Errorf("a claim is left:\n%s", listing)
 	}
 	h.want("echo last >> kept/log; cat kept/log kept/copy", "wired 900\nmore\nlast\nforged\n")
 }

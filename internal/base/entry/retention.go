@@ -24,12 +24,12 @@ func (e *Entry) retainedFrom(written int64) int64 {
 
 // IsRetainedAt reports whether a file can only grow. It may be called on nil. A draft is free until it has its real name.
 func (e *Entry) IsRetainedAt(now int64) bool {
-	return e.GetRetention() != 0 && now < e.RetainedUntil() && slices.ContainsFunc(e.Links, func(l *Link) bool { return !IsDraft(l.Name) })
+	return e.GetRetention() != 0 && now < e.RetainedUntil() && slices.ContainsFunc(e.Links, func(l *Link) bool { return !IsScratch(l.Name) })
 }
 
 // RetentionOf returns the longest retention that a rule gives a name, or zero. So no narrower rule makes a hole in a wider one.
 func (s *RuleSet) RetentionOf(name string) int64 {
-	if IsDraft(name) {
+	if IsScratch(name) {
 		return 0
 	}
 	bucket, key, _ := strings.Cut(name, "/")
@@ -74,7 +74,7 @@ func RetentionChanges(before []*Rule, change *RuleChange) (changes []*LifetimeCh
 // RetentionNames returns the names by which the changes of retentions find a file. One in the trash has none.
 func (e *Entry) RetentionNames() (names []string) {
 	for _, link := range e.Links {
-		if e.Trashed == nil && !IsDraft(link.Name) {
+		if e.Trashed == nil && !IsScratch(link.Name) {
 			names = append(names, RetentionMark+link.Name)
 		}
 	}

@@ -91,13 +91,20 @@ func (s *Shard) checkRestore(c *Change, existing *entry.Entry) Outcome {
 }
 
 // continuing prepares an import that adds to a copy what its original has gained. That may be a retained
-// file, so whatever the import says, the bytes that are there keep their dates and their retention.
+// file, so whatever the import says, the bytes that are there keep their dates and their retention, and get no false checksum.
 func continuing(c *Change, e *entry.Entry, times timeindex.Index) (*Change, timeindex.Index) {
 	c = c.CloneVT()
 	past := c.Past
 	past.CreatedAt, past.CreatedDoubt, past.Retention = e.CreatedAt, e.CreatedDoubt, max(past.Retention, e.Retention)
 	past.ModifiedAt, past.ModifiedDoubt = max(past.ModifiedAt, e.ModifiedAt), max(past.ModifiedDoubt, e.ModifiedDoubt)
 	past.LastNamedAt = max(past.LastNamedAt, e.LastNamedAt)
+	if a := c.Attributes; a != nil {
+		known := e.Attributes
+		if len(c.Chunks) > 0 {
+			known = nil
+		}
+		c.Attributes = &entry.Attributes{Fields: a.Fields, ObjectTags: a.ObjectTags, Tag: known.GetTag(), Sums: known.GetSums(), Parts: known.GetParts(), Md5: known.GetMd5()}
+	}
 	return c, within(times, e.ModifiedAt, entry.Never)
 }
 

@@ -68,7 +68,8 @@ func (s *Shard) judge(c *Change) *Result {
 		refused := s.receipts.issueRefusal(c, refusal)
 		if refusal == Outcome_OUTCOME_CHECK_COPIES {
 			refused.DemandedCheck = s.leases.get(c.Writer).DemandedCheck
-		} else if refusal == Outcome_OUTCOME_RETAINED {
+		}
+		if refusal == Outcome_OUTCOME_RETAINED {
 			return retained(s.describeFor(c, e, link))
 		}
 		return refused

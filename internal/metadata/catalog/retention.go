@@ -39,7 +39,7 @@ func (s *Shard) breaksRetention(c *Change, e *entry.Entry, link *entry.Link) boo
 
 // mustKeep reports whether a retention forbids the loss of a link.
 func (s *Shard) mustKeep(e *entry.Entry, link *entry.Link) bool {
-	return e.IsRetainedAt(s.summary.Now) && slices.ContainsFunc(linksEndingWith(e, link), func(l *entry.Link) bool { return !entry.IsDraft(l.Name) })
+	return e.IsRetainedAt(s.summary.Now) && slices.ContainsFunc(linksEndingWith(e, link), func(l *entry.Link) bool { return !entry.IsScratch(l.Name) })
 }
 
 // namesRetained reports whether a retention forbids a link or a rename. Only a restore or a recovery may add a name.
