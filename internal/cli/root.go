@@ -104,7 +104,7 @@ Where a verb takes many files, a folder ends in /, and 'logs/app*' is all that b
 		a.truncateCommand(), a.mountCommand())
 	group("Manage files", a.lsCommand(), a.duCommand(), a.statCommand(), a.rmCommand(), a.mvCommand(), a.lnCommand(),
 		a.expireCommand(), a.shareCommand(), a.tierCommand(), a.trashCommand(), a.bucketCommand())
-	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.keyCommand(), a.auditCommand(), a.benchCommand())
+	group("Inspect and maintain", a.statusCommand(), a.fsckCommand(), a.layoutCommand(), a.repackCommand(), a.reclaimCommand(), a.keyCommand(), a.auditCommand(), a.benchCommand())
 	group("Back up", a.backupCommand(), a.restoreCommand())
 	group("Run a cluster", a.upCommand(), a.initCommand(), a.nodeCommand(), a.zoneCommand(), a.upgradeCommand(), a.recoverCommand())
 	group("Run one node", roleCommands()...)

@@ -77,6 +77,8 @@ func (a *archive) tryWhatIsNew() {
 		try("PUT", "/v1/audit", `{"bucket": "indexed"}`)
 		try("DELETE", "/v1/files/tried/link1", "")
 		try("DELETE", "/v1/audit", "")
+		try("POST", "/v1/reclaim", "")
+		try("GET", "/v1/reclaim", "")
 		try("DELETE", "/v1/zones", "")
 		try("POST", "/v1/zones/north?lost", "")
 	}

@@ -85,6 +85,9 @@ const (
 	// HotFiles lets a replica keep the files that are being appended to out of its key-value store, and save them in a side file.
 	HotFiles = SideFiles
 
+	// LargeSlabs has holds record when their bytes came, will go and began to die, and lets an operator ask for deleted bytes to leave the disks.
+	LargeSlabs = LiveArchive
+
 	// PagedLayouts has a shard send a file's extents as one encoded page.
 	PagedLayouts = LiveArchive
 

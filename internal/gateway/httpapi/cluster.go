@@ -102,3 +102,18 @@ func (x *exchange) fsck() error {
 
 func (x *exchange) pauseRepacking() error  { return x.Repacker.Pause(x.ctx) }
 func (x *exchange) resumeRepacking() error { return x.Repacker.Resume(x.ctx) }
+
+func (x *exchange) reclaim() error { return x.Repacker.Reclaim(x.ctx) }
+
+func (x *exchange) reclaiming() error {
+	turn, err := x.fscks.Acquire(x.ctx, x.caller.FlowKey(), 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	progress, err := x.Repacker.Reclaiming(x.ctx)
+	if err != nil {
+		return err
+	}
+	return x.answerReport(progress)
+}

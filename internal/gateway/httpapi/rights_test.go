@@ -104,6 +104,8 @@ var attempts = []attempt{
 	{"lost_names", "POST /v1/recover?lost-names", "", "", "cluster", ""},
 	{"recover", "POST /v1/recover?accept-loss", "", "", "cluster", ""},
 	{"pause", "POST /v1/repack/pause", "", "", "cluster", ""},
+	{"reclaim", "POST /v1/reclaim", "", "", "cluster", ""},
+	{"reclaiming", "GET /v1/reclaim", "", "", "cluster", ""},
 	{"resume", "POST /v1/repack/resume", "", "", "cluster", ""},
 	{"create_key", "POST /v1/keys", `{"name": "n", "right": "read", "buckets": ["{A}"]}`, "", "cluster", ""},
 	{"verify_audit", "GET /v1/files/{A}/file?verify-audit", "", "", "read", "{A}"},

@@ -95,6 +95,10 @@ var routes = map[string][]route{
 	"/v1/fsck":          {{"fsck", "POST", "", []string{"after"}, runsTheCluster, whileAwaited((*exchange).fsck)}},
 	"/v1/repack/pause":  {{"pause", "POST", "", nil, runsTheCluster, once((*exchange).pauseRepacking)}},
 	"/v1/repack/resume": {{"resume", "POST", "", nil, runsTheCluster, once((*exchange).resumeRepacking)}},
+	"/v1/reclaim": {
+		{"reclaim", "POST", "", nil, runsTheCluster, (*exchange).reclaim},
+		{"reclaiming", "GET", "", nil, runsTheCluster, whileAwaited((*exchange).reclaiming)},
+	},
 	"/v1/recover": {
 		{"recover", "POST", "accept-loss", []string{"confirm-removal", "deny-removal"}, runsTheCluster, (*exchange).acceptLoss},
 		{"lost_names", "POST", "lost-names", nil, runsTheCluster, whileAwaited((*exchange).linkLostNames)},

@@ -28,6 +28,10 @@ func (r *Repacker) encode(swaps []*swap) {
 	var outputs []*output
 	longest := int(r.chunks.LongestChunk())
 	for _, s := range swaps {
+		if s.verbatim {
+			s.outputs = []*output{s.storedOutput()}
+			continue
+		}
 		times := s.times()
 		room := roomFor(times, longest)
 		from, cursor := int64(0), times.Cursor()

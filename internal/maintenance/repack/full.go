@@ -141,7 +141,7 @@ func (r *Repacker) passOver(ctx context.Context, slab wastefulSlab, effort Effor
 	if err := r.session.Ensure(ctx, slab.shard); err != nil {
 		return false, err
 	}
-	return r.moveResidents(ctx, slab.shard, []uint64{slab.Slab}, func(answer *catalog.Answer, x *entry.Extent) *swap {
+	return r.moveResidents(ctx, slab.shard, slab.Slab, func(answer *catalog.Answer, x *entry.Extent) *swap {
 		return r.newMove(answer, x, effort)
 	})
 }

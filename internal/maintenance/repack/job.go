@@ -34,12 +34,14 @@ type swap struct {
 	effort  Effort
 	// indexed is set if its chunks get an index of their lines. In a full cluster they only keep one.
 	indexed bool
-	// remaining is how long the file has to live.
+	// remaining is how long its chunks have to live.
 	remaining int64
 	// narrow, if set, returns a swap of a range that touches just the given extents, or nil if those may stay where they are.
 	narrow func(extents Range, from, to int64) *swap
 	// slabWriter, if set, takes its output, whatever class that has.
 	slabWriter *chunks.SlabWriter
+	// verbatim is set if it copies one whole chunk as that is stored (verbatim.go), and bulk if a relocator keeps its pace.
+	verbatim, bulk bool
 	// data lies in buffer, which is lent for one round, or in that of the swap that this was narrowed from.
 	data   []byte
 	buffer *[]byte
@@ -171,7 +173,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, around detour) 
 func (r *Repacker) newSwap(answer *catalog.Answer, extents Range, code entry.Code, effort Effort) *swap {
 	e := answer.Entry
 	indexed := answer.Indexed && (!effort.frees() || extents[0].Chunk.Lines != nil)
-	return &swap{extents: extents, code: code, indexed: indexed, tier: e.Tier, effort: effort, remaining: e.ExpiresAt() - answer.Now, request: &catalog.Swap{
+	return &swap{extents: extents, code: code, indexed: indexed, tier: e.Tier, effort: effort, remaining: catalog.EndOf(e) - answer.Now, request: &catalog.Swap{
 		File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
 		Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
 	}}

@@ -8,35 +8,32 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// moveResidents tries once to move each extent that lives in some slabs. It reports whether it has found them all empty.
-func (r *Repacker) moveResidents(ctx context.Context, shard uint32, slabs []uint64, move mover) (empty bool, err error) {
-	moveResident := func(answer *catalog.Answer, x *entry.Extent) *swap {
-		if !slices.Contains(slabs, x.Chunk.Slab) {
-			return nil
-		}
-		return move(answer, x)
-	}
-	var ranges []*catalog.FileQuery
-	moveAllBut := func(left int) {
-		for len(ranges) > left && err == nil {
-			ranges, err = r.moveOut(ctx, shard, ranges, moveResident)
-		}
-	}
+// moveResidents tries once to move each extent that lives in a slab. It reports whether it has found that empty.
+func (r *Repacker) moveResidents(ctx context.Context, shard uint32, slab uint64, move mover) (empty bool, _ error) {
 	empty = true
-	for _, slab := range slabs {
-		for after, more := uint64(0), true; more && err == nil; {
-			query := &catalog.Query{Kind: &catalog.Query_Residents{Residents: &catalog.Residents{Slab: slab, After: after}}}
-			var answer *catalog.Answer
-			if answer, err = r.meta.Ask(ctx, shard, query); !slices.ContainsFunc(answer.GetHolds(), lives) {
-				break
-			}
-			empty, ranges = false, append(ranges, rangesOf(answer.Residents)...)
-			moveAllBut(looksAtOnce - 1) // The rest share a round with those that follow.
-			after, more = answer.LastId, answer.More
+	err := r.eachPageOfResidents(ctx, shard, slab, func(residents []*catalog.BackRef) (err error) {
+		empty = false
+		for ranges := rangesOf(residents); len(ranges) > 0 && err == nil; {
+			ranges, err = r.moveOut(ctx, shard, ranges, looksAtOnce, move.from([]uint64{slab}))
 		}
-	}
-	moveAllBut(0)
+		return err
+	})
 	return empty && err == nil, err
+}
+
+// eachPageOfResidents visits nothing if no byte of the slab lives.
+func (r *Repacker) eachPageOfResidents(ctx context.Context, shard uint32, slab uint64, visit func([]*catalog.BackRef) error) error {
+	for after, more := uint64(0), true; more; {
+		answer, err := r.meta.Ask(ctx, shard, &catalog.Query{Kind: &catalog.Query_Residents{Residents: &catalog.Residents{Slab: slab, After: after}}})
+		if !slices.ContainsFunc(answer.GetHolds(), lives) {
+			return err
+		}
+		if err = visit(answer.Residents); err != nil {
+			return err
+		}
+		after, more = answer.LastId, answer.More
+	}
+	return nil
 }
 
 func lives(h *catalog.Hold) bool { return h.GetLiveBytes() > 0 }
@@ -51,24 +48,37 @@ func rangesOf(residents []*catalog.BackRef) (ranges []*catalog.FileQuery) {
 // mover returns the swap that moves an extent, or nil if it may stay.
 type mover func(*catalog.Answer, *entry.Extent) *swap
 
-// moveOut moves extents of the first of some ranges, and returns the ranges that are left.
-func (r *Repacker) moveOut(ctx context.Context, shard uint32, ranges []*catalog.FileQuery, move mover) (left []*catalog.FileQuery, err error) {
-	cover := r.session.BeginRead(shard)
-	defer cover.End()
-	count := min(len(ranges), looksAtOnce)
-	answers, err := r.look(ctx, shard, cover, ranges[:count])
-	if err != nil {
-		return nil, err
-	}
-	j, left := &job{}, ranges[count:]
-	for _, answer := range answers {
-		for _, x := range answer.Extents {
-			if s := move(answer, x); s != nil {
-				j.swaps = append(j.swaps, s)
-			}
+// from leaves the extents alone that lie in none of some slabs.
+func (move mover) from(slabs []uint64) mover {
+	return func(answer *catalog.Answer, x *entry.Extent) *swap {
+		if !slices.Contains(slabs, x.Chunk.Slab) {
+			return nil
 		}
-		if answer.More {
-			left = append(left, &catalog.FileQuery{Target: byID(answer.Entry.Id), From: Range(answer.Extents).To(), To: answer.To})
+		return move(answer, x)
+	}
+}
+
+// moveOut moves extents of the first few of some ranges, and returns the ranges that are left.
+func (r *Repacker) moveOut(ctx context.Context, shard uint32, ranges []*catalog.FileQuery, most int, move mover) (left []*catalog.FileQuery, err error) {
+	j, left := &job{}, ranges
+	for taken := 0; taken < min(most, len(ranges)) && len(j.swaps) < roundSwaps; taken += looksAtOnce {
+		cover := r.session.BeginRead(shard)
+		defer cover.End()
+		count := min(len(left), looksAtOnce)
+		answers, err := r.look(ctx, shard, cover, left[:count])
+		if err != nil {
+			return nil, err
+		}
+		left = left[count:]
+		for _, answer := range answers {
+			for _, x := range answer.Extents {
+				if s := move(answer, x); s != nil {
+					j.swaps = append(j.swaps, s)
+				}
+			}
+			if answer.More {
+				left = append(left, &catalog.FileQuery{Target: byID(answer.Entry.Id), From: Range(answer.Extents).To(), To: answer.To})
+			}
 		}
 	}
 	if err = r.carryOut(ctx, shard, []*job{j}); j.starved() {

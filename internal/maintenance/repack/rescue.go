@@ -385,7 +385,7 @@ func (r *rescuer) rescue(ctx context.Context, shard uint32, slabs []uint64) (fai
 			return err
 		}
 		for ranges := rangesOf(answer.Residents); len(ranges) > 0; failure = cmp.Or(failure, err) {
-			ranges, err = r.moveOut(ctx, shard, ranges, move)
+			ranges, err = r.moveOut(ctx, shard, ranges, looksAtOnce, move)
 		}
 		cursor = answer.NextAudit
 	}

@@ -37,7 +37,8 @@ const (
 func (r *Repacker) Run(ctx context.Context, name string) {
 	polls, shards := task.NewJobs[uint64](r.rt), task.NewJobs[uint32](r.rt)
 	freeing, rescues := task.NewJobs[struct{}](r.rt), r.newRescuer(name)
-	merges := r.newMerger(name)
+	relocations := r.newRelocator()
+	merges, cleanings := relocations.newMerger(name), relocations.newCleaner(name)
 	task.Every(ctx, r.rt, idlePause, func() {
 		rescues.watchOutagesIfDue(ctx)
 		if r.leadsFreeing(name) && placement.Full(r.meta.Roster()) {
@@ -50,6 +51,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 					rescues.noteFloor(backlog)
 					r.throttle.observe(r.rt.Elapsed(), backlog, r.meta.Roster().Count(config.Repacker))
 					merges.startIfDue(ctx, backlog)
+					cleanings.startIfDue(ctx, backlog)
 					if (backlog.Due || r.throttle.ahead(backlog.Shard) > 0) && r.shouldServe(name, backlog.Shard) {
 						shards.Start(backlog.Shard, func() { r.workOff(ctx, name, backlog.Shard) })
 					}
@@ -62,6 +64,7 @@ func (r *Repacker) Run(ctx context.Context, name string) {
 	freeing.Wait()
 	rescues.wait()
 	merges.jobs.Wait()
+	cleanings.jobs.Wait()
 }
 
 // workOff serves a shard for as long as it has much to do.

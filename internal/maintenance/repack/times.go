@@ -11,6 +11,9 @@ import (
 // missedBy tells the extents of which a read lacks bytes, or times that a later read may get.
 func (s *swap) missedBy(unread *chunks.ReadError) func(*entry.Extent) bool {
 	return func(x *entry.Extent) bool {
+		if s.verbatim {
+			return unread.Missed(x.Chunk)
+		}
 		return !unread.DropMissed(s.indexes, Range{x}) || !unread.FilledAll(x)
 	}
 }

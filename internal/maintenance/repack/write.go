@@ -54,15 +54,15 @@ func (r *Repacker) sharedSlabWriter(c class) *chunks.SlabWriter {
 	return r.slabWriters.byClass[c]
 }
 
-// write makes the swaps' new chunks. Large output gets a slab of its own.
+// write makes the swaps' new chunks. On SSDs large output gets a slab of its own, which goes as soon as its file does.
 func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error {
 	var used []*chunks.SlabWriter
-	bySlabWriter := map[*chunks.SlabWriter][]*swap{}
+	bySlabWriter, onHardDisks := map[*chunks.SlabWriter][]*swap{}, placement.OnHardDisks(r.meta.Roster())
 	for _, s := range swaps {
 		slabWriter := s.slabWriter
 		switch {
 		case slabWriter != nil:
-		case len(s.data) < chunks.MaxLength:
+		case len(s.data) < chunks.MaxLength || onHardDisks:
 			slabWriter = r.sharedSlabWriter(classOf(shard, s))
 		default:
 			slabWriter = r.chunks.NewPackWriter(s.code, shard)
@@ -104,7 +104,9 @@ func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter *c
 		if swaps[0].effort.frees() {
 			pace = chunks.Freeing
 		}
-		if delay := r.throttle.delay(r.rt.Elapsed(), shard, bytes); delay > 0 {
+		if swaps[0].bulk { // It must neither use up the pace of the files that are due, nor take their one turn.
+			writes = r.throttle.writes[unthrottled]
+		} else if delay := r.throttle.delay(r.rt.Elapsed(), shard, bytes); delay > 0 {
 			task.Sleep(ctx, r.rt, delay)
 		}
 		turn, err := writes.Acquire(ctx, flow.NoKey, 1)

@@ -426,6 +426,7 @@ type Command struct {
 	//	*Command_EvacuateSlab
 	//	*Command_PauseRepack
 	//	*Command_SwitchRepack
+	//	*Command_Reclaim
 	//	*Command_Renew
 	//	*Command_ExpireLease
 	//	*Command_Fence
@@ -706,6 +707,15 @@ func (x *Command) GetSwitchRepack() *SwitchRepack {
 		}
 	}
 	return nil
+}
+
+func (x *Command) GetReclaim() bool {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Reclaim); ok {
+			return x.Reclaim
+		}
+	}
+	return false
 }
 
 func (x *Command) GetRenew() *Renew {
@@ -1109,6 +1119,11 @@ type Command_SwitchRepack struct {
 	SwitchRepack *SwitchRepack `protobuf:"bytes,71,opt,name=switch_repack,json=switchRepack,proto3,oneof"`
 }
 
+type Command_Reclaim struct {
+	// All bytes that are deleted by now are to leave the disks. It needs protocol.LargeSlabs.
+	Reclaim bool `protobuf:"varint,1510,opt,name=reclaim,proto3,oneof"`
+}
+
 type Command_Renew struct {
 	// Leases and holds.
 	Renew *Renew `protobuf:"bytes,18,opt,name=renew,proto3,oneof"`
@@ -1298,6 +1313,8 @@ func (*Command_EvacuateSlab) isCommand_Kind() {}
 func (*Command_PauseRepack) isCommand_Kind() {}
 
 func (*Command_SwitchRepack) isCommand_Kind() {}
+
+func (*Command_Reclaim) isCommand_Kind() {}
 
 func (*Command_Renew) isCommand_Kind() {}
 
@@ -5431,7 +5448,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xa8\x17\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xc5\x17\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
 	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
@@ -5459,7 +5476,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"offer_code\x18\x0f \x01(\x0e2\x12.quarry.entry.CodeH\x00R\tofferCode\x12%\n" +
 	"\revacuate_slab\x18\x10 \x01(\x04H\x00R\fevacuateSlab\x12#\n" +
 	"\fpause_repack\x18\x11 \x01(\bH\x00R\vpauseRepack\x12C\n" +
-	"\rswitch_repack\x18G \x01(\v2\x1c.quarry.catalog.SwitchRepackH\x00R\fswitchRepack\x12-\n" +
+	"\rswitch_repack\x18G \x01(\v2\x1c.quarry.catalog.SwitchRepackH\x00R\fswitchRepack\x12\x1b\n" +
+	"\areclaim\x18\xe6\v \x01(\bH\x00R\areclaim\x12-\n" +
 	"\x05renew\x18\x12 \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
 	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
 	"\x05fence\x18\x14 \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12A\n" +
@@ -6190,6 +6208,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_EvacuateSlab)(nil),
 		(*Command_PauseRepack)(nil),
 		(*Command_SwitchRepack)(nil),
+		(*Command_Reclaim)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),
 		(*Command_Fence)(nil),

@@ -272,6 +272,15 @@ func (m *Command_SwitchRepack) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_Reclaim) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_Reclaim)(nil)
+	}
+	r := new(Command_Reclaim)
+	r.Reclaim = m.Reclaim
+	return r
+}
+
 func (m *Command_Renew) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_Renew)(nil)
@@ -3087,6 +3096,23 @@ func (this *Command_NoteRead) EqualVT(thatIface isCommand_Kind) bool {
 		if !p.EqualVT(q) {
 			return false
 		}
+	}
+	return true
+}
+
+func (this *Command_Reclaim) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_Reclaim)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if this.Reclaim != that.Reclaim {
+		return false
 	}
 	return true
 }
@@ -6192,6 +6218,25 @@ func (m *Command_NoteRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xba
 	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_Reclaim) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_Reclaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i--
+	if m.Reclaim {
+		dAtA[i] = 1
+	} else {
+		dAtA[i] = 0
+	}
+	i--
+	dAtA[i] = 0x5e
+	i--
+	dAtA[i] = 0xb0
 	return len(dAtA) - i, nil
 }
 func (m *NoteBackup) MarshalVT() (dAtA []byte, err error) {
@@ -10866,6 +10911,15 @@ func (m *Command_NoteRead) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_Reclaim) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 3
+	return n
+}
 func (m *NoteBackup) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -14449,6 +14503,27 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.Kind = &Command_NoteRead{NoteRead: v}
 			}
 			iNdEx = postIndex
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reclaim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Command_Reclaim{Reclaim: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -25797,6 +25872,27 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Command_NoteRead{NoteRead: v}
 			}
 			iNdEx = postIndex
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reclaim", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.Kind = &Command_Reclaim{Reclaim: b}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

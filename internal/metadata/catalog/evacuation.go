@@ -16,19 +16,22 @@ const (
 	// but only mostExtensions times.
 	usageDropShare = 8
 	mostExtensions = 8
+	// A slab whose files will all be gone within 1/lastShare of its age is left to empty by itself.
+	lastShare = 8
 )
 
 // noteUsage is called after every change of a hold's bytes. It takes the first sample once the slab is mostly dead.
 func (t *holdTable) noteUsage(hold *Hold) {
 	if !hold.Staged && hold.UsageSample == nil && hold.LiveBytes > 0 && hold.mostlyDead() {
-		t.sampleUsage(hold, 0)
+		t.sampleUsage(hold, 0, t.summary.Now)
 	}
 }
 
-func (t *holdTable) sampleUsage(hold *Hold, extensions uint32) {
+// sampleUsage has a slab judged one interval after some time.
+func (t *holdTable) sampleUsage(hold *Hold, extensions uint32, from int64) {
 	hold.UsageSample = &UsageSample{LiveBytes: hold.LiveBytes, Extensions: extensions}
 	t.records.put(hold.Slab, hold)
-	t.w.Set(usageSampleQueue.key(uint64(t.summary.Now+int64(usageSampleInterval)), hold.Slab), nil)
+	t.w.Set(usageSampleQueue.key(uint64(from+int64(usageSampleInterval)), hold.Slab), nil)
 }
 
 func (t *holdTable) sweepUsageSamples() {
@@ -49,10 +52,17 @@ func (t *holdTable) judgeUsage(slab uint64) {
 		hold.UsageSample = nil
 		t.records.put(slab, hold)
 	case usageDropShare*(before.LiveBytes-hold.LiveBytes) >= before.LiveBytes && before.Extensions < mostExtensions:
-		t.sampleUsage(hold, before.Extensions+1)
+		t.sampleUsage(hold, before.Extensions+1, t.summary.Now)
+	case hold.EndsSoon(t.summary.Now):
+		t.sampleUsage(hold, before.Extensions, hold.EndsAt)
 	default:
 		t.w.Set(sparseQueue.key(slab), nil)
 	}
+}
+
+// EndsSoon reports whether it is better to wait for the files of a mostly dead slab than to move them.
+func (h *Hold) EndsSoon(now int64) bool {
+	return h.EndsAt > now && h.EndsAt-now <= (now-h.MadeAt)/lastShare
 }
 
 // forceEvacuation has a slab emptied however much of it lives.
@@ -81,10 +91,15 @@ func (v *View) wasteful(page *Page) *Answer {
 
 // packedHolds returns the wanted ones of a page of holds. It leaves out slabs that are staged, dead or still being written.
 func (v *View) packedHolds(page *Page, wanted func(*Hold) bool) *Answer {
+	return v.pageOfHolds(page, func(h *Hold) bool {
+		return !h.Staged && h.LiveBytes > 0 && wanted(h) && !v.leases.isOpen(h.Writer, h.Serial)
+	})
+}
+
+func (v *View) pageOfHolds(page *Page, wanted func(*Hold) bool) *Answer {
 	a, seen := &Answer{}, 0
 	v.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
-		h := decode[Hold](key, value)
-		if !h.Staged && h.LiveBytes > 0 && wanted(h) && !v.leases.isOpen(h.Writer, h.Serial) {
+		if h := decode[Hold](key, value); wanted(h) {
 			a.Holds = append(a.Holds, h)
 		}
 		seen++
@@ -106,10 +121,10 @@ func (v *View) residents(q *Residents) *Answer {
 		case e == nil:
 		case e.Assembled: // Its back-references count from the starts of its parts.
 			if !slices.ContainsFunc(a.Residents, func(other *BackRef) bool { return other.File == e.Id }) {
-				a.Residents = append(a.Residents, &BackRef{File: e.Id, Length: e.Size})
+				a.Residents = append(a.Residents, v.withEnd(&BackRef{File: e.Id, Length: e.Size}, e))
 			}
 		case e.EditPending() || v.mayBeIn(q.GetSlab(), e, backRef):
-			a.Residents = append(a.Residents, backRef)
+			a.Residents = append(a.Residents, v.withEnd(backRef, e))
 		}
 		seen++
 		a.LastId, a.More = uint64(backRef.End), seen == residentsPage

@@ -23,6 +23,7 @@ func (t *holdTable) take(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 	hold := t.get(chunk.Slab)
 	if hold == nil {
 		hold = &Hold{Slab: chunk.Slab, Writer: writer, Serial: c.Serial}
+		t.date(hold)
 	} else if hold.LiveBytes == 0 {
 		t.w.Delete(deadQueue.key(chunk.Slab))
 	}
@@ -36,6 +37,9 @@ func (t *holdTable) take(writer uint64, c *NewChunk, e *entry.Entry, fileOffset 
 	hold.Staged, hold.Code = chunk.Staged, chunk.Code
 	if hold.Code.Striped() {
 		t.summary.StripedBytes += chunk.DataLength()
+	}
+	if !chunk.Staged && hold.MadeAt != 0 {
+		hold.Chunks, hold.EndsAt = hold.Chunks+1, max(hold.EndsAt, EndOf(e))
 	}
 	t.records.put(chunk.Slab, hold)
 	if !chunk.Staged {
@@ -62,6 +66,7 @@ func lossOf(x *entry.Extent) loss { return loss{x.Chunk.Slab, x.Length, x.SavedB
 // loseBytes takes an extent's bytes out of its slab's hold, in the same commit that removes the extent.
 func (t *holdTable) loseBytes(x loss) {
 	slab, hold := x.slab, t.get(x.slab)
+	t.noteLoss(hold)
 	hold.LiveBytes -= x.length
 	hold.SavedBytes -= x.saved
 	t.summary.SavedBytes -= x.saved

@@ -44,6 +44,7 @@ type Query struct {
 	//	*Query_SlabsOn
 	//	*Query_Wasteful
 	//	*Query_SmallHolds
+	//	*Query_PartlyDeadHolds
 	//	*Query_Residents
 	//	*Query_DependentHolds
 	//	*Query_Occupants
@@ -246,6 +247,15 @@ func (x *Query) GetSmallHolds() *Page {
 	return nil
 }
 
+func (x *Query) GetPartlyDeadHolds() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_PartlyDeadHolds); ok {
+			return x.PartlyDeadHolds
+		}
+	}
+	return nil
+}
+
 func (x *Query) GetResidents() *Residents {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Residents); ok {
@@ -392,6 +402,11 @@ type Query_SmallHolds struct {
 	SmallHolds *Page `protobuf:"bytes,32,opt,name=small_holds,json=smallHolds,proto3,oneof"`
 }
 
+type Query_PartlyDeadHolds struct {
+	// The holds in this page whose slabs may have deleted bytes. It needs protocol.LargeSlabs.
+	PartlyDeadHolds *Page `protobuf:"bytes,1510,opt,name=partly_dead_holds,json=partlyDeadHolds,proto3,oneof"`
+}
+
 type Query_Residents struct {
 	Residents *Residents `protobuf:"bytes,31,opt,name=residents,proto3,oneof"`
 }
@@ -458,6 +473,8 @@ func (*Query_SlabsOn) isQuery_Kind() {}
 func (*Query_Wasteful) isQuery_Kind() {}
 
 func (*Query_SmallHolds) isQuery_Kind() {}
+
+func (*Query_PartlyDeadHolds) isQuery_Kind() {}
 
 func (*Query_Residents) isQuery_Kind() {}
 
@@ -1162,8 +1179,10 @@ type Page struct {
 	AfterHold uint64 `protobuf:"varint,2,opt,name=after_hold,json=afterHold,proto3" json:"after_hold,omitempty"`
 	// And its last_transaction.
 	AfterTransaction uint64 `protobuf:"varint,80,opt,name=after_transaction,json=afterTransaction,proto3" json:"after_transaction,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// For small_holds: also those whose copies are shorter than this. It needs protocol.LargeSlabs.
+	ShorterThan   int64 `protobuf:"varint,1510,opt,name=shorter_than,json=shorterThan,proto3" json:"shorter_than,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Page) Reset() {
@@ -1213,6 +1232,13 @@ func (x *Page) GetAfterHold() uint64 {
 func (x *Page) GetAfterTransaction() uint64 {
 	if x != nil {
 		return x.AfterTransaction
+	}
+	return 0
+}
+
+func (x *Page) GetShorterThan() int64 {
+	if x != nil {
+		return x.ShorterThan
 	}
 	return 0
 }
@@ -1429,6 +1455,8 @@ type Answer struct {
 	Holds     []*Hold    `protobuf:"bytes,7,rep,name=holds,proto3" json:"holds,omitempty"`
 	Slabs     []*Slab    `protobuf:"bytes,8,rep,name=slabs,proto3" json:"slabs,omitempty"`
 	Residents []*BackRef `protobuf:"bytes,31,rep,name=residents,proto3" json:"residents,omitempty"`
+	// To partly_dead_holds: the written bytes of all holds in the page that are neither staged nor dead.
+	HeldBytes int64 `protobuf:"varint,1510,opt,name=held_bytes,json=heldBytes,proto3" json:"held_bytes,omitempty"`
 	// Of the slabs asked for, those that a long read pins, and those whose deletion is final.
 	Pinned  []uint64 `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
@@ -1578,6 +1606,13 @@ func (x *Answer) GetResidents() []*BackRef {
 		return x.Residents
 	}
 	return nil
+}
+
+func (x *Answer) GetHeldBytes() int64 {
+	if x != nil {
+		return x.HeldBytes
+	}
+	return 0
 }
 
 func (x *Answer) GetPinned() []uint64 {
@@ -2096,7 +2131,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x8a\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xcf\n" +
 	"\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
@@ -2121,7 +2156,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOn\x122\n" +
 	"\bwasteful\x18\x1e \x01(\v2\x14.quarry.catalog.PageH\x00R\bwasteful\x127\n" +
 	"\vsmall_holds\x18  \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
-	"smallHolds\x129\n" +
+	"smallHolds\x12C\n" +
+	"\x11partly_dead_holds\x18\xe6\v \x01(\v2\x14.quarry.catalog.PageH\x00R\x0fpartlyDeadHolds\x129\n" +
 	"\tresidents\x18\x1f \x01(\v2\x19.quarry.catalog.ResidentsH\x00R\tresidents\x12?\n" +
 	"\x0fdependent_holds\x18n \x01(\v2\x14.quarry.catalog.PageH\x00R\x0edependentHolds\x125\n" +
 	"\toccupants\x18o \x01(\v2\x15.quarry.catalog.AuditH\x00R\toccupants\x129\n" +
@@ -2188,12 +2224,13 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\aSlabsOn\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x12\n" +
 	"\x04bins\x18\x02 \x03(\bR\x04bins\x12\x14\n" +
-	"\x05after\x18\x03 \x01(\x04R\x05after\"h\n" +
+	"\x05after\x18\x03 \x01(\x04R\x05after\"\x8c\x01\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1d\n" +
 	"\n" +
 	"after_hold\x18\x02 \x01(\x04R\tafterHold\x12+\n" +
-	"\x11after_transaction\x18P \x01(\x04R\x10afterTransaction\"5\n" +
+	"\x11after_transaction\x18P \x01(\x04R\x10afterTransaction\x12\"\n" +
+	"\fshorter_than\x18\xe6\v \x01(\x03R\vshorterThan\"5\n" +
 	"\tResidents\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"j\n" +
@@ -2207,7 +2244,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
 	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12\x19\n" +
-	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xd3\v\n" +
+	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xf3\v\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12 \n" +
@@ -2221,7 +2258,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06ending\x182 \x01(\v2\x16.quarry.catalog.EndingR\x06ending\x12*\n" +
 	"\x05holds\x18\a \x03(\v2\x14.quarry.catalog.HoldR\x05holds\x12*\n" +
 	"\x05slabs\x18\b \x03(\v2\x14.quarry.catalog.SlabR\x05slabs\x125\n" +
-	"\tresidents\x18\x1f \x03(\v2\x17.quarry.catalog.BackRefR\tresidents\x12\x16\n" +
+	"\tresidents\x18\x1f \x03(\v2\x17.quarry.catalog.BackRefR\tresidents\x12\x1e\n" +
+	"\n" +
+	"held_bytes\x18\xe6\v \x01(\x03R\theldBytes\x12\x16\n" +
 	"\x06pinned\x18\t \x03(\x04R\x06pinned\x12\x18\n" +
 	"\adeleted\x18\n" +
 	" \x03(\x04R\adeleted\x12\x1a\n" +
@@ -2353,46 +2392,47 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	9,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
 	10, // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
 	10, // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
-	11, // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	10, // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
-	12, // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
-	10, // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	10, // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
-	3,  // 21: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
-	1,  // 22: quarry.catalog.Query.prefix_feed:type_name -> quarry.catalog.PrefixFeed
-	20, // 23: quarry.catalog.PrefixFeedPage.departures:type_name -> quarry.catalog.Departure
-	16, // 24: quarry.catalog.PrefixFeedPage.present:type_name -> quarry.catalog.Listed
-	21, // 25: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	5,  // 26: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
-	22, // 27: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	23, // 28: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	22, // 29: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	24, // 30: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	25, // 31: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	26, // 32: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	27, // 33: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	28, // 34: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	12, // 35: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	16, // 36: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	17, // 37: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	18, // 38: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	13, // 39: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	29, // 40: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	30, // 41: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	21, // 42: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	31, // 43: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	32, // 44: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
-	15, // 45: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
-	2,  // 46: quarry.catalog.Answer.prefix_feed:type_name -> quarry.catalog.PrefixFeedPage
-	33, // 47: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	34, // 48: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	35, // 49: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	36, // 50: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	10, // 16: quarry.catalog.Query.partly_dead_holds:type_name -> quarry.catalog.Page
+	11, // 17: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	10, // 18: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
+	12, // 19: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	10, // 20: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
+	10, // 21: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
+	3,  // 22: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
+	1,  // 23: quarry.catalog.Query.prefix_feed:type_name -> quarry.catalog.PrefixFeed
+	20, // 24: quarry.catalog.PrefixFeedPage.departures:type_name -> quarry.catalog.Departure
+	16, // 25: quarry.catalog.PrefixFeedPage.present:type_name -> quarry.catalog.Listed
+	21, // 26: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	5,  // 27: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
+	22, // 28: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	23, // 29: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	22, // 30: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	24, // 31: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	25, // 32: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	26, // 33: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	27, // 34: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	28, // 35: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	12, // 36: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	16, // 37: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	17, // 38: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	18, // 39: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	13, // 40: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	29, // 41: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	30, // 42: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	21, // 43: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	31, // 44: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	32, // 45: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
+	15, // 46: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
+	2,  // 47: quarry.catalog.Answer.prefix_feed:type_name -> quarry.catalog.PrefixFeedPage
+	33, // 48: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	34, // 49: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	35, // 50: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	36, // 51: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	52, // [52:52] is the sub-list for method output_type
+	52, // [52:52] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -2420,6 +2460,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_SlabsOn)(nil),
 		(*Query_Wasteful)(nil),
 		(*Query_SmallHolds)(nil),
+		(*Query_PartlyDeadHolds)(nil),
 		(*Query_Residents)(nil),
 		(*Query_DependentHolds)(nil),
 		(*Query_Occupants)(nil),

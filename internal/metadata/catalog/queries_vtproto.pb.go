@@ -194,6 +194,15 @@ func (m *Query_SmallHolds) CloneVT() isQuery_Kind {
 	return r
 }
 
+func (m *Query_PartlyDeadHolds) CloneVT() isQuery_Kind {
+	if m == nil {
+		return (*Query_PartlyDeadHolds)(nil)
+	}
+	r := new(Query_PartlyDeadHolds)
+	r.PartlyDeadHolds = m.PartlyDeadHolds.CloneVT()
+	return r
+}
+
 func (m *Query_Residents) CloneVT() isQuery_Kind {
 	if m == nil {
 		return (*Query_Residents)(nil)
@@ -484,6 +493,7 @@ func (m *Page) CloneVT() *Page {
 	r.After = m.After
 	r.AfterHold = m.AfterHold
 	r.AfterTransaction = m.AfterTransaction
+	r.ShorterThan = m.ShorterThan
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -581,6 +591,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.From = m.From
 	r.To = m.To
 	r.Ending = m.Ending.CloneVT()
+	r.HeldBytes = m.HeldBytes
 	r.Timeline = m.Timeline
 	r.More = m.More
 	r.LastId = m.LastId
@@ -1452,6 +1463,31 @@ func (this *Query_PrefixFeed) EqualVT(thatIface isQuery_Kind) bool {
 	return true
 }
 
+func (this *Query_PartlyDeadHolds) EqualVT(thatIface isQuery_Kind) bool {
+	that, ok := thatIface.(*Query_PartlyDeadHolds)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PartlyDeadHolds, that.PartlyDeadHolds; p != q {
+		if p == nil {
+			p = &Page{}
+		}
+		if q == nil {
+			q = &Page{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *PrefixFeed) EqualVT(that *PrefixFeed) bool {
 	if this == that {
 		return true
@@ -1772,6 +1808,9 @@ func (this *Page) EqualVT(that *Page) bool {
 		return false
 	}
 	if this.AfterTransaction != that.AfterTransaction {
+		return false
+	}
+	if this.ShorterThan != that.ShorterThan {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2192,6 +2231,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 		return false
 	}
 	if this.Indexed != that.Indexed {
+		return false
+	}
+	if this.HeldBytes != that.HeldBytes {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3002,6 +3044,33 @@ func (m *Query_PrefixFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_PartlyDeadHolds) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_PartlyDeadHolds) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PartlyDeadHolds != nil {
+		size, err := m.PartlyDeadHolds.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb2
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *PrefixFeed) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -3672,6 +3741,13 @@ func (m *Page) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ShorterThan != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ShorterThan))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.AfterTransaction != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterTransaction))
 		i--
@@ -3924,6 +4000,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HeldBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HeldBytes))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.Indexed {
 		i--
@@ -5037,6 +5120,20 @@ func (m *Query_PrefixFeed) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_PartlyDeadHolds) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PartlyDeadHolds != nil {
+		l = m.PartlyDeadHolds.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *PrefixFeed) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -5284,6 +5381,9 @@ func (m *Page) SizeVT() (n int) {
 	}
 	if m.AfterTransaction != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AfterTransaction))
+	}
+	if m.ShorterThan != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ShorterThan))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5561,6 +5661,9 @@ func (m *Answer) SizeVT() (n int) {
 	}
 	if m.Indexed {
 		n += 3
+	}
+	if m.HeldBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HeldBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6687,6 +6790,47 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Query_PrefixFeed{PrefixFeed: v}
+			}
+			iNdEx = postIndex
+		case 1510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartlyDeadHolds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Query_PartlyDeadHolds); ok {
+				if err := oneof.PartlyDeadHolds.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Page{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Query_PartlyDeadHolds{PartlyDeadHolds: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -8322,6 +8466,25 @@ func (m *Page) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterTransaction |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShorterThan", wireType)
+			}
+			m.ShorterThan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShorterThan |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -10077,6 +10240,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Indexed = bool(v != 0)
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBytes", wireType)
+			}
+			m.HeldBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11876,6 +12058,47 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				m.Kind = &Query_PrefixFeed{PrefixFeed: v}
 			}
 			iNdEx = postIndex
+		case 1510:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartlyDeadHolds", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Query_PartlyDeadHolds); ok {
+				if err := oneof.PartlyDeadHolds.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Page{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Query_PartlyDeadHolds{PartlyDeadHolds: v}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13527,6 +13750,25 @@ func (m *Page) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.AfterTransaction |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ShorterThan", wireType)
+			}
+			m.ShorterThan = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ShorterThan |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15288,6 +15530,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Indexed = bool(v != 0)
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeldBytes", wireType)
+			}
+			m.HeldBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HeldBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -205,8 +205,12 @@ type Summary struct {
 	UsageCountedTo uint64 `protobuf:"varint,940,opt,name=usage_counted_to,json=usageCountedTo,proto3" json:"usage_counted_to,omitempty"`
 	// The shard has every change of rules that was stored before this time (confirm.go). It needs protocol.Safeguards.
 	RulesConfirmedAt int64 `protobuf:"varint,1010,opt,name=rules_confirmed_at,json=rulesConfirmedAt,proto3" json:"rules_confirmed_at,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// When an operator last asked for deleted bytes to leave the disks, and when all files that had ended by then had
+	// given up their bytes (deadbytes.go). They need protocol.LargeSlabs.
+	ReclaimAskedAt int64 `protobuf:"varint,1510,opt,name=reclaim_asked_at,json=reclaimAskedAt,proto3" json:"reclaim_asked_at,omitempty"`
+	ReclaimBefore  int64 `protobuf:"varint,1511,opt,name=reclaim_before,json=reclaimBefore,proto3" json:"reclaim_before,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -529,6 +533,20 @@ func (x *Summary) GetUsageCountedTo() uint64 {
 func (x *Summary) GetRulesConfirmedAt() int64 {
 	if x != nil {
 		return x.RulesConfirmedAt
+	}
+	return 0
+}
+
+func (x *Summary) GetReclaimAskedAt() int64 {
+	if x != nil {
+		return x.ReclaimAskedAt
+	}
+	return 0
+}
+
+func (x *Summary) GetReclaimBefore() int64 {
+	if x != nil {
+		return x.ReclaimBefore
 	}
 	return 0
 }
@@ -2573,7 +2591,15 @@ type Hold struct {
 	// How many of the live bytes compression keeps off the disk.
 	SavedBytes int64 `protobuf:"varint,14,opt,name=saved_bytes,json=savedBytes,proto3" json:"saved_bytes,omitempty"`
 	// Set once the slab is mostly dead.
-	UsageSample   *UsageSample `protobuf:"bytes,15,opt,name=usage_sample,json=usageSample,proto3" json:"usage_sample,omitempty"`
+	UsageSample *UsageSample `protobuf:"bytes,15,opt,name=usage_sample,json=usageSample,proto3" json:"usage_sample,omitempty"`
+	// The rest needs protocol.LargeSlabs, and is zero in older holds. A staged slab's has only made_at.
+	MadeAt int64 `protobuf:"varint,1510,opt,name=made_at,json=madeAt,proto3" json:"made_at,omitempty"`
+	// When the last of its files was to expire or go cold, as that stood when their chunks came. It is a guess, and deletes nothing.
+	EndsAt int64 `protobuf:"varint,1511,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
+	// When it first lost a byte.
+	DeadSince int64 `protobuf:"varint,1512,opt,name=dead_since,json=deadSince,proto3" json:"dead_since,omitempty"`
+	// All that were ever committed here.
+	Chunks        int64 `protobuf:"varint,1513,opt,name=chunks,proto3" json:"chunks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2713,6 +2739,34 @@ func (x *Hold) GetUsageSample() *UsageSample {
 	return nil
 }
 
+func (x *Hold) GetMadeAt() int64 {
+	if x != nil {
+		return x.MadeAt
+	}
+	return 0
+}
+
+func (x *Hold) GetEndsAt() int64 {
+	if x != nil {
+		return x.EndsAt
+	}
+	return 0
+}
+
+func (x *Hold) GetDeadSince() int64 {
+	if x != nil {
+		return x.DeadSince
+	}
+	return 0
+}
+
+func (x *Hold) GetChunks() int64 {
+	if x != nil {
+		return x.Chunks
+	}
+	return 0
+}
+
 // UsageSample is how a mostly dead slab stood when it was last looked at.
 type UsageSample struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2769,11 +2823,13 @@ func (x *UsageSample) GetExtensions() uint32 {
 // BackRef records for which file a chunk was committed. Staged chunks have none:
 // their files are in the repack queue already.
 type BackRef struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
-	FileOffset    int64                  `protobuf:"varint,2,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
-	Length        int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
-	End           int64                  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	File       uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	FileOffset int64                  `protobuf:"varint,2,opt,name=file_offset,json=fileOffset,proto3" json:"file_offset,omitempty"`
+	Length     int64                  `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
+	End        int64                  `protobuf:"varint,4,opt,name=end,proto3" json:"end,omitempty"`
+	// Only in the answer to Residents: when the file is to expire or go cold. It needs protocol.LargeSlabs.
+	EndsAt        int64 `protobuf:"varint,1510,opt,name=ends_at,json=endsAt,proto3" json:"ends_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2832,6 +2888,13 @@ func (x *BackRef) GetLength() int64 {
 func (x *BackRef) GetEnd() int64 {
 	if x != nil {
 		return x.End
+	}
+	return 0
+}
+
+func (x *BackRef) GetEndsAt() int64 {
+	if x != nil {
+		return x.EndsAt
 	}
 	return 0
 }
@@ -3388,7 +3451,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xc4\f\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x97\r\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -3436,7 +3499,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0ffirst_departure\x18\x88\t \x01(\x04R\x0efirstDeparture\x12&\n" +
 	"\x0enext_departure\x18\x89\t \x01(\x04R\rnextDeparture\x12)\n" +
 	"\x10usage_counted_to\x18\xac\a \x01(\x04R\x0eusageCountedTo\x12-\n" +
-	"\x12rules_confirmed_at\x18\xf2\a \x01(\x03R\x10rulesConfirmedAt\"\xce\x01\n" +
+	"\x12rules_confirmed_at\x18\xf2\a \x01(\x03R\x10rulesConfirmedAt\x12)\n" +
+	"\x10reclaim_asked_at\x18\xe6\v \x01(\x03R\x0ereclaimAskedAt\x12&\n" +
+	"\x0ereclaim_before\x18\xe7\v \x01(\x03R\rreclaimBefore\"\xce\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12)\n" +
@@ -3623,7 +3688,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"suspension\x12&\n" +
 	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\x12 \n" +
 	"\vcheck_below\x18\xa1\x01 \x01(\x04R\n" +
-	"checkBelow\"\xd0\x03\n" +
+	"checkBelow\"\xbd\x04\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
@@ -3642,19 +3707,25 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\rmust_evacuate\x18\r \x01(\bR\fmustEvacuate\x12\x1f\n" +
 	"\vsaved_bytes\x18\x0e \x01(\x03R\n" +
 	"savedBytes\x12>\n" +
-	"\fusage_sample\x18\x0f \x01(\v2\x1b.quarry.catalog.UsageSampleR\vusageSample\"L\n" +
+	"\fusage_sample\x18\x0f \x01(\v2\x1b.quarry.catalog.UsageSampleR\vusageSample\x12\x18\n" +
+	"\amade_at\x18\xe6\v \x01(\x03R\x06madeAt\x12\x18\n" +
+	"\aends_at\x18\xe7\v \x01(\x03R\x06endsAt\x12\x1e\n" +
+	"\n" +
+	"dead_since\x18\xe8\v \x01(\x03R\tdeadSince\x12\x17\n" +
+	"\x06chunks\x18\xe9\v \x01(\x03R\x06chunks\"L\n" +
 	"\vUsageSample\x12\x1d\n" +
 	"\n" +
 	"live_bytes\x18\x01 \x01(\x03R\tliveBytes\x12\x1e\n" +
 	"\n" +
 	"extensions\x18\x02 \x01(\rR\n" +
-	"extensions\"h\n" +
+	"extensions\"\x82\x01\n" +
 	"\aBackRef\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1f\n" +
 	"\vfile_offset\x18\x02 \x01(\x03R\n" +
 	"fileOffset\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12\x10\n" +
-	"\x03end\x18\x04 \x01(\x03R\x03end\",\n" +
+	"\x03end\x18\x04 \x01(\x03R\x03end\x12\x18\n" +
+	"\aends_at\x18\xe6\v \x01(\x03R\x06endsAt\",\n" +
 	"\x04Copy\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"5\n" +

@@ -64,6 +64,8 @@ func (m *Summary) CloneVT() *Summary {
 	r.NextDeparture = m.NextDeparture
 	r.UsageCountedTo = m.UsageCountedTo
 	r.RulesConfirmedAt = m.RulesConfirmedAt
+	r.ReclaimAskedAt = m.ReclaimAskedAt
+	r.ReclaimBefore = m.ReclaimBefore
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -771,6 +773,10 @@ func (m *Hold) CloneVT() *Hold {
 	r.MustEvacuate = m.MustEvacuate
 	r.SavedBytes = m.SavedBytes
 	r.UsageSample = m.UsageSample.CloneVT()
+	r.MadeAt = m.MadeAt
+	r.EndsAt = m.EndsAt
+	r.DeadSince = m.DeadSince
+	r.Chunks = m.Chunks
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -809,6 +815,7 @@ func (m *BackRef) CloneVT() *BackRef {
 	r.FileOffset = m.FileOffset
 	r.Length = m.Length
 	r.End = m.End
+	r.EndsAt = m.EndsAt
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1193,6 +1200,12 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.NextDeparture != that.NextDeparture {
+		return false
+	}
+	if this.ReclaimAskedAt != that.ReclaimAskedAt {
+		return false
+	}
+	if this.ReclaimBefore != that.ReclaimBefore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2183,6 +2196,18 @@ func (this *Hold) EqualVT(that *Hold) bool {
 	if !this.UsageSample.EqualVT(that.UsageSample) {
 		return false
 	}
+	if this.MadeAt != that.MadeAt {
+		return false
+	}
+	if this.EndsAt != that.EndsAt {
+		return false
+	}
+	if this.DeadSince != that.DeadSince {
+		return false
+	}
+	if this.Chunks != that.Chunks {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2231,6 +2256,9 @@ func (this *BackRef) EqualVT(that *BackRef) bool {
 		return false
 	}
 	if this.End != that.End {
+		return false
+	}
+	if this.EndsAt != that.EndsAt {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2580,6 +2608,20 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ReclaimBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimBefore))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.ReclaimAskedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimAskedAt))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.NextDeparture != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextDeparture))
@@ -4819,6 +4861,34 @@ func (m *Hold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Chunks != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Chunks))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.DeadSince != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeadSince))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.EndsAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndsAt))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.MadeAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MadeAt))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UsageSample != nil {
 		size, err := m.UsageSample.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4989,6 +5059,13 @@ func (m *BackRef) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EndsAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EndsAt))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.End != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.End))
@@ -5710,6 +5787,12 @@ func (m *Summary) SizeVT() (n int) {
 	}
 	if m.NextDeparture != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextDeparture))
+	}
+	if m.ReclaimAskedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimAskedAt))
+	}
+	if m.ReclaimBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6508,6 +6591,18 @@ func (m *Hold) SizeVT() (n int) {
 		l = m.UsageSample.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.MadeAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MadeAt))
+	}
+	if m.EndsAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndsAt))
+	}
+	if m.DeadSince != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeadSince))
+	}
+	if m.Chunks != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Chunks))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6545,6 +6640,9 @@ func (m *BackRef) SizeVT() (n int) {
 	}
 	if m.End != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.End))
+	}
+	if m.EndsAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.EndsAt))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7766,6 +7864,44 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextDeparture |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimAskedAt", wireType)
+			}
+			m.ReclaimAskedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimAskedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimBefore", wireType)
+			}
+			m.ReclaimBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimBefore |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -12663,6 +12799,82 @@ func (m *Hold) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAt", wireType)
+			}
+			m.MadeAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsAt", wireType)
+			}
+			m.EndsAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndsAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1512:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadSince", wireType)
+			}
+			m.DeadSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1513:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chunks", wireType)
+			}
+			m.Chunks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Chunks |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12875,6 +13087,25 @@ func (m *BackRef) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.End |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsAt", wireType)
+			}
+			m.EndsAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndsAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15369,6 +15600,44 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextDeparture |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimAskedAt", wireType)
+			}
+			m.ReclaimAskedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimAskedAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimBefore", wireType)
+			}
+			m.ReclaimBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimBefore |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -20301,6 +20570,82 @@ func (m *Hold) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MadeAt", wireType)
+			}
+			m.MadeAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MadeAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsAt", wireType)
+			}
+			m.EndsAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndsAt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1512:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeadSince", wireType)
+			}
+			m.DeadSince = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeadSince |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1513:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Chunks", wireType)
+			}
+			m.Chunks = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Chunks |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -20513,6 +20858,25 @@ func (m *BackRef) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.End |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndsAt", wireType)
+			}
+			m.EndsAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EndsAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -25,7 +25,7 @@ func (s *state) sweepDue(now int64) bool {
 	return s.hasOldReceipts() || len(s.entries.dueExpiries(now, 1)) > 0 || len(s.dueKeys(previousShardQueue, now, 1)) > 0 ||
 		len(s.dueKeys(usageSampleQueue, now, 1)) > 0 || len(s.queued(vacatedQueue, 1)) > 0 ||
 		len(s.queued(editQueue, 1)) > 0 || len(s.queued(uploadQueue, 1)) > 0 ||
-		len(s.queued(droppedQueue, 1)) > 0 || len(s.holds.evacuableSlabs(1)) > 0 || s.rules.sweepDue(now)
+		len(s.queued(droppedQueue, 1)) > 0 || len(s.holds.evacuableSlabs(1)) > 0 || s.rules.sweepDue(now) || s.mayBeginReclaiming()
 }
 
 func (s *Shard) sweep(c *Sweep) *Result {
@@ -44,6 +44,7 @@ func (s *Shard) sweep(c *Sweep) *Result {
 	s.holds.sweepUsageSamples()
 	spend(s.rules.filesAllowed(sweepLimit), s.holds.evacuableSlabs(sweepLimit), s.evacuate)
 	s.walkFiles()
+	s.beginReclaiming()
 	return &Result{SweepAgain: s.sweepDue(s.summary.Now)}
 }
 

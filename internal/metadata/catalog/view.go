@@ -70,6 +70,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.wasteful(q.Wasteful)
 	case *Query_SmallHolds:
 		return v.smallHolds(q.SmallHolds)
+	case *Query_PartlyDeadHolds:
+		return v.partlyDeadHolds(q.PartlyDeadHolds)
 	case *Query_Residents:
 		return v.residents(q.Residents)
 	case *Query_DependentHolds:

@@ -1105,7 +1105,10 @@ type Backlog struct {
 	// How many files are queued, due or not.
 	Files int64 `protobuf:"varint,5,opt,name=files,proto3" json:"files,omitempty"`
 	// It changes with each new timeline, in which the shard may have forgotten slabs.
-	Floor         uint64 `protobuf:"varint,130,opt,name=floor,proto3" json:"floor,omitempty"`
+	Floor uint64 `protobuf:"varint,130,opt,name=floor,proto3" json:"floor,omitempty"`
+	// As in the shard's summary. They need protocol.LargeSlabs.
+	GarbageBytes  int64 `protobuf:"varint,1510,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
+	ReclaimBefore int64 `protobuf:"varint,1511,opt,name=reclaim_before,json=reclaimBefore,proto3" json:"reclaim_before,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1178,6 +1181,20 @@ func (x *Backlog) GetFiles() int64 {
 func (x *Backlog) GetFloor() uint64 {
 	if x != nil {
 		return x.Floor
+	}
+	return 0
+}
+
+func (x *Backlog) GetGarbageBytes() int64 {
+	if x != nil {
+		return x.GarbageBytes
+	}
+	return 0
+}
+
+func (x *Backlog) GetReclaimBefore() int64 {
+	if x != nil {
+		return x.ReclaimBefore
 	}
 	return 0
 }
@@ -2182,14 +2199,16 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"forward_to\x18( \x01(\x04R\tforwardTo\"\x11\n" +
 	"\x0fBacklogsRequest\"8\n" +
 	"\bBacklogs\x12,\n" +
-	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"\xa8\x01\n" +
+	"\x06shards\x18\x01 \x03(\v2\x14.quarry.meta.BacklogR\x06shards\"\xf6\x01\n" +
 	"\aBacklog\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x10\n" +
 	"\x03due\x18\x02 \x01(\bR\x03due\x12#\n" +
 	"\roverdue_nanos\x18\x03 \x01(\x03R\foverdueNanos\x12#\n" +
 	"\rwritten_bytes\x18\x04 \x01(\x03R\fwrittenBytes\x12\x14\n" +
 	"\x05files\x18\x05 \x01(\x03R\x05files\x12\x15\n" +
-	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\"\xe8\x01\n" +
+	"\x05floor\x18\x82\x01 \x01(\x04R\x05floor\x12$\n" +
+	"\rgarbage_bytes\x18\xe6\v \x01(\x03R\fgarbageBytes\x12&\n" +
+	"\x0ereclaim_before\x18\xe7\v \x01(\x03R\rreclaimBefore\"\xe8\x01\n" +
 	"\rRosterRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x04node\x18\x02 \x01(\v2\x13.quarry.roster.NodeR\x04node\x12\x14\n" +

@@ -417,6 +417,8 @@ func (m *Backlog) CloneVT() *Backlog {
 	r.WrittenBytes = m.WrittenBytes
 	r.Files = m.Files
 	r.Floor = m.Floor
+	r.GarbageBytes = m.GarbageBytes
+	r.ReclaimBefore = m.ReclaimBefore
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1372,6 +1374,12 @@ func (this *Backlog) EqualVT(that *Backlog) bool {
 		return false
 	}
 	if this.Floor != that.Floor {
+		return false
+	}
+	if this.GarbageBytes != that.GarbageBytes {
+		return false
+	}
+	if this.ReclaimBefore != that.ReclaimBefore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3002,6 +3010,20 @@ func (m *Backlog) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ReclaimBefore != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimBefore))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb8
+	}
+	if m.GarbageBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageBytes))
+		i--
+		dAtA[i] = 0x5e
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Floor != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Floor))
 		i--
@@ -4479,6 +4501,12 @@ func (m *Backlog) SizeVT() (n int) {
 	}
 	if m.Floor != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Floor))
+	}
+	if m.GarbageBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.GarbageBytes))
+	}
+	if m.ReclaimBefore != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimBefore))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7245,6 +7273,44 @@ func (m *Backlog) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimBefore", wireType)
+			}
+			m.ReclaimBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimBefore |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11839,6 +11905,44 @@ func (m *Backlog) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Floor |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1510:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageBytes", wireType)
+			}
+			m.GarbageBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1511:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimBefore", wireType)
+			}
+			m.ReclaimBefore = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimBefore |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -7,6 +7,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/codec"
+	"fernhill.example/quarry/internal/storage/placement"
 	"fernhill.example/quarry/internal/storage/slab"
 )
 
@@ -42,7 +43,7 @@ func (s *openSlab) addPrimers(records []*Record) (all []*Record, end int64) {
 	return append(all, records...), end
 }
 
-const _ = uint32(2 * fullSlabBytes) // Asserts that a primer's offset fits.
+const _ = uint32(2 * placement.LongestSlab) // Asserts that a primer's offset fits.
 
 // primerExtent returns a primer as if a file had it. Its hash stands in for the MACs.
 func primerExtent(id uint64, place codec.PrimerPlace) *entry.Extent {

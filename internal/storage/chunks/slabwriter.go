@@ -16,10 +16,6 @@ const (
 	// slab is fenced it can be neither repaired nor rid of aborted repacks.
 	LongestSlabAge = 30 * time.Second
 	stagingSlabAge = 10 * time.Second
-
-	fullSlabBytes = placement.LongestSlab
-	// fullSlabChunks bounds the work of closing or releasing a slab whose chunks are indexed.
-	fullSlabChunks = 4096
 )
 
 // SlabWriter writes one slab after another, one batch of chunks at a time. So the
@@ -170,10 +166,18 @@ func (w *SlabWriter) shouldRotate(slab *openSlab) bool {
 		return !w.picker.Responsive(held.Store) || !suits(held.Store)
 	}
 	isBack := func(shard uint32) bool { return !w.client.meta.IsDown(shard) }
-	return slab.length*int64(w.code.Needed()) >= fullSlabBytes || w.client.session.Outdated(slab.record.Serial) ||
+	return w.isFull(slab) || w.client.session.Outdated(slab.record.Serial) ||
 		slices.ContainsFunc(slab.record.ExcludedShards, isBack) || w.lacksAnchor(slab) || w.hasNeedlessLaggard(slab) ||
-		w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= fullSlabChunks ||
+		w.kind != catalog.SlabKind_SLAB_KIND_STAGING && slab.chunks >= catalog.FullSlabChunks ||
 		slices.ContainsFunc(slab.record.Copies, troubled) && w.picker.Pick(w.code, w.code.Width()) != nil
+}
+
+// isFull lets each fragment of a stripe on hard disks get as long as a copy.
+func (w *SlabWriter) isFull(slab *openSlab) bool {
+	if w.code.Striped() && slices.ContainsFunc(slab.record.Copies, w.client.onHardDisk) {
+		return slab.length >= placement.LongestSlab
+	}
+	return slab.length*int64(w.code.Needed()) >= placement.LongestSlab
 }
 
 // outgrowsADisk reports whether the records would make a slab too long for a small disk to empty when

@@ -33,6 +33,11 @@ func SparesSSDs(current *roster.Roster) bool {
 	return len(BulkStores(current)) < current.Count(config.Store)
 }
 
+// OnHardDisks reports whether packs, stripes and uploads go to hard disks.
+func OnHardDisks(current *roster.Roster) bool {
+	return slices.ContainsFunc(current.Nodes, (*roster.Node).GetHardDisk) && slices.ContainsFunc(BulkStores(current), (*roster.Node).GetHardDisk)
+}
+
 // ForStaging returns a Picker for staging slabs, with the same circuit breakers.
 func (p *Picker) ForStaging() *Picker {
 	return &Picker{rt: p.rt, roster: p.roster, breakers: p.breakers, class: config.SSD}

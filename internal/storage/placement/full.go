@@ -34,7 +34,7 @@ func ReservesCode(current *roster.Roster) entry.Code {
 	return widestOn(current.WithRole(config.Store), hasReserve)
 }
 
-// LongestSlab is the length at which a writer leaves a slab, counted without parity.
+// LongestSlab is the length at which a writer leaves a slab, counted without parity. On hard disks it is that of each fragment.
 const LongestSlab = 128 << 20
 
 const shortestSlab = 64 << 10
