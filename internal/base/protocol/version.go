@@ -88,6 +88,9 @@ const (
 	// LargeSlabs has holds record when their bytes came, will go and began to die, and lets an operator ask for deleted bytes to leave the disks.
 	LargeSlabs = LiveArchive
 
+	// SelfScrub has each store scrub its own copies, and name the damaged ones beside its inventory digests.
+	SelfScrub = LiveArchive
+
 	// PagedLayouts has a shard send a file's extents as one encoded page.
 	PagedLayouts = LiveArchive
 

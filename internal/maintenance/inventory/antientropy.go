@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/store"
 )
 
 // inventoryDigestsAtOnce is how many stores are compared with a shard at a time.
@@ -20,6 +21,8 @@ type Comparison struct {
 	DifferingBins entry.BinSet
 	// LowOnDisk says that less than a fifth of its disk is free.
 	LowOnDisk bool
+	// Damaged are the copies that it says are.
+	Damaged []*store.CopyID
 }
 
 // Compare checks a shard's inventory digests against those of the stores on which it has
@@ -51,6 +54,7 @@ func (t Checker) compare(ctx context.Context, shard uint32, node *roster.Node, r
 		defer cancel()
 		if answer, err := t.Stores.InventoryDigest(ctx, node.Target(), shard); err == nil {
 			held, c.LowOnDisk = entry.InventoryDigestOf(answer.Sums), answer.FreeBytes < answer.TotalBytes/5
+			c.Damaged = answer.Damaged[:min(len(answer.Damaged), store.MostDamagedCopies)]
 		}
 	}
 	c.DifferingBins = recorded.Differences(&held)

@@ -51,6 +51,7 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 	if err != nil {
 		return nil, err
 	}
+	r.suspectDamaged(ctx, shard, stores, comparisons)
 	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(ctx, plan.roster, comparisons)}
 	var differing []inventory.StoreBins
 	for i, node := range stores {

@@ -7,13 +7,14 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 const (
-	// scrubBytesPerSecond is each store's share. It reads 10 TB in a month.
+	// scrubBytesPerSecond is each store's least share. It reads 10 TB in a month.
 	scrubBytesPerSecond = 4 << 20
 	leastScrubPause     = 50 * time.Millisecond
 	scrubRoundPause     = 30 * time.Second
@@ -23,11 +24,14 @@ const (
 	mostScrubTries = 4
 )
 
-// scrub reads every copy of every slab of the shards that this node leads, slowly and for ever.
+// scrub reads every copy of every slab of the shards that this node leads, slowly, for as long as some stores may not do that themselves (selfscrub.go).
 // A shard remembers how far it has come, so that a change of leader starves no slab.
 func (r *Repairer) scrub(ctx context.Context) {
 	tries := make([]int, r.Meta.Shards())
 	task.Poll(ctx, r.Runtime, scrubRoundPause, r.Meta.Shards(), func(i int) func() {
+		if r.Meta.Roster().Allows(protocol.SelfScrub) {
+			return nil
+		}
 		return func() {
 			for more := true; more; {
 				more = r.scrubPage(ctx, uint32(i+1), &tries[i])

@@ -4,10 +4,12 @@ import (
 	"context"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/rpc"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/repair"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -47,19 +49,70 @@ func noise(bytes int) []byte {
 func TestTheScrubComesRoundThoughSlabsAreMadeFasterThanItReads(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		faulty, passed := c.RestartOnFaultyDisk("store-1"), false
 		old := c.PlantSlabs(1, "store-1", "store-2", "store-3")[0]
+		faulty.Fault = func(_ task.Runtime, operation, name string) error {
+			passed = passed || operation == "read" && name == fileOf(old, 0)
+			return nil
+		}
 		growUntil := func(what string, come func() bool) {
 			c.Until(what, 2*time.Minute, func() bool {
 				c.PlantSlabs(80, "store-1", "store-2", "store-3")
 				return come()
 			})
 		}
-		growUntil("the scrub to pass the old slab", func() bool {
-			answer, err := c.Meta.Ask(context.Background(), 1, catalog.SummaryQuery())
-			return err == nil && answer.Summary.ScrubbedTo > old.Id
-		})
+		growUntil("the scrub to pass the old slab", func() bool { return passed })
 		c.Check(c.Disks["store-1"].Rot(fileOf(old, 0)), "nothing was there to rot")
 		growUntil("the rotten copy to go", func() bool { return !slices.Contains(c.Disks["store-1"].Names(), fileOf(old, 0)) })
+	})
+}
+
+// The pass takes 25 minutes. Each store reads at its own pace, although there is only one shard to go round them.
+func TestAStoreThatRestartsGoesOnWithItsScrub(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes half an hour of simulated time")
+	}
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 6, HardDisks: 3}, func(c *rig.Cluster) {
+		var slabs []*catalog.Slab
+		for range 6000 / 50 {
+			slabs = append(slabs, c.PlantSlabs(50, "store-4", "store-5", "store-6")...)
+		}
+		c.Processes["store-4"].Kill()
+		c.Start("store-4")
+		c.Sleep(22 * time.Minute)
+		first := ""
+		c.RestartOnFaultyDisk("store-4").Fault = func(_ task.Runtime, operation, name string) error {
+			if operation == "read" && first == "" && strings.HasSuffix(name, ".slab") {
+				first = name
+			}
+			return nil
+		}
+		c.Until("the scrub", time.Minute, func() bool { return first != "" })
+		c.Check(first > fileOf(slabs[1500], 0) && first < fileOf(slabs[5000], 0), "it began with %s, of %s to %s", first, fileOf(slabs[0], 0), fileOf(slabs[5999], 0))
+	})
+}
+
+func TestAStoresWordOfDamageCountsOnlyForAListedCopyAndIsChecked(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		others, own := c.PlantSlabs(1, "store-2", "store-3", "store-4")[0], c.PlantSlabs(1, "store-1", "store-2", "store-3")[0]
+		suspected := map[uint64]bool{}
+		c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+			if digest, ok := message.(*store.InventoryDigestResponse); ok {
+				digest.Damaged = []*store.CopyID{{Slab: others.Id, Copy: 77}, {Slab: own.Id, Copy: own.Copies[0].Id}, {Slab: 1 << 60}}
+			}
+			rig.Proposes(message, func(command *catalog.Command) bool {
+				suspected[command.GetSuspectSlab()] = true
+				return false
+			})
+			return nil
+		}
+		c.Until("the suspicion", 2*time.Minute, func() bool { return suspected[own.Id] })
+		c.Carry = nil
+		c.Check(!suspected[others.Id] && !suspected[1<<60], "the suspects were %v", suspected)
+		c.Until("health", time.Minute, c.Healthy)
+		c.Check(slices.Contains(c.Copies("store-1"), fileOf(own, 0)), "a sound copy was replaced")
 	})
 }
 

@@ -2,12 +2,15 @@ package repair
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // suspectsTurn is how long the suspects may keep a scan, and its repairs, waiting.
@@ -34,6 +37,23 @@ func (q *suspectQueue) unreadable() int64 { return max(q.lost, q.lostBefore) }
 // suspect has a slab's copies verified. If this is lost, the next scan asks again.
 func (r *Repairer) suspect(ctx context.Context, slab *catalog.Slab) {
 	_, _ = r.Meta.Do(ctx, entry.ShardOf(slab.Id), &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: slab.Id}})
+}
+
+// suspectDamaged takes each store's word for its own copies only. They are then verified like any that a reader has reported.
+func (r *Repairer) suspectDamaged(ctx context.Context, shard uint32, stores []*roster.Node, comparisons []inventory.Comparison) {
+	var commands []*catalog.Command
+	for i, comparison := range comparisons {
+		for _, damaged := range comparison.Damaged {
+			answer, _ := r.local.Peek(shard, &catalog.Query{Kind: &catalog.Query_Slabs{Slabs: &catalog.SlabIDs{Ids: []uint64{damaged.Slab}}}})
+			own := &catalog.Copy{Store: stores[i].Name, Id: damaged.Copy}
+			if found := answer.GetSlabs(); len(found) == 1 && len(answer.Suspects) == 0 && found[0].Final() && slices.ContainsFunc(found[0].Copies, own.EqualVT) {
+				commands = append(commands, &catalog.Command{Kind: &catalog.Command_SuspectSlab{SuspectSlab: damaged.Slab}})
+			}
+		}
+	}
+	for some := range slices.Chunk(commands, slabsAtOnce) {
+		_, _ = r.Meta.DoAll(ctx, shard, some) // The next scan tries again.
+	}
 }
 
 func suspectsQuery(after uint64) *catalog.Query {

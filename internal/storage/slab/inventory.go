@@ -91,6 +91,15 @@ func (e *Engine) MayHide(slabs []uint64) bool {
 // Copies yields the ids of all copies, without a call to the disk.
 func (e *Engine) Copies() iter.Seq[ID] { return e.index.from(ID{}) }
 
+// CopiesFrom is Copies from an id on.
+func (e *Engine) CopiesFrom(first ID) iter.Seq[ID] { return e.index.from(first) }
+
+// Has reports whether a copy is among the Copies.
+func (e *Engine) Has(id ID) bool {
+	_, known := e.index.find(id)
+	return known
+}
+
 // Homes returns the shards that are home to some of the copies.
 func (e *Engine) Homes() []uint32 { return e.index.homes() }
 

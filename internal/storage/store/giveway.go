@@ -20,6 +20,8 @@ type traffic struct {
 	appends, countedFrom, busyUntil atomic.Int64
 	// usedAt is when a hard disk was last read or written for a user.
 	usedAt atomic.Int64
+	// repairedAt is when it last did either for a repair or a move.
+	repairedAt atomic.Int64
 }
 
 func (t *traffic) noteAppend(now time.Duration) {

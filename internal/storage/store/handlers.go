@@ -98,6 +98,8 @@ func (s *Server) verify(ctx context.Context, request *ShapeRequest, pace pacing)
 	err = s.engine.Verify(ctx, id, shape, pace)
 	if errors.Is(err, ErrDamaged) {
 		s.logger.Warn("a copy failed verification", "file", id.FileName(), "error", err)
+	} else if err == nil {
+		s.damaged.remove(id)
 	}
 	return err
 }

@@ -32,6 +32,10 @@ type Inventory interface {
 	Delete(ctx context.Context, timeline uint64, ids []slab.ID) error
 	// IsSound reads every frame of a copy.
 	IsSound(ctx context.Context, request *ShapeRequest) bool
+	// CopiesFrom is Copies from an id on.
+	CopiesFrom(first slab.ID) iter.Seq[slab.ID]
+	// Scrub is IsSound for the scrub, by a record from a timeline of the copy's home shard (scrub.go).
+	Scrub(ctx context.Context, timeline uint64, request *ShapeRequest, pace func(bytes int64)) error
 	Usage() Usage
 	RestoreReservation(id slab.ID, growthBytes int64)
 	Reservations() []slab.Reservation
@@ -98,5 +102,7 @@ func (s *Server) inventoryDigest(_ context.Context, request *InventoryDigestRequ
 	inventoryDigest, err := s.engine.InventoryDigest(request.Shard)
 	refusal, err := asRefusal(err)
 	usage := s.Usage()
-	return &InventoryDigestResponse{Refusal: refusal, Sums: inventoryDigest[:], FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes}, err
+	return &InventoryDigestResponse{
+		Refusal: refusal, Sums: inventoryDigest[:], FreeBytes: usage.FreeBytes, TotalBytes: usage.TotalBytes, Damaged: s.damaged.of(request.Shard, s.engine.Has),
+	}, err
 }

@@ -47,6 +47,7 @@ func (s *Server) awaitArm(ctx context.Context, seeks int, bytes int64) error {
 // awaitArmForRepair is awaitArm for either end of a repair or a move.
 func (s *Server) awaitArmForRepair(ctx context.Context, seeks int, bytes int64) error {
 	cost := armCost(seeks, bytes)
+	s.traffic.repairedAt.Store(int64(s.rt.Elapsed()))
 	if s.rt.Elapsed()-time.Duration(s.traffic.usedAt.Load()) >= idleAfter {
 		cost /= 2
 	}

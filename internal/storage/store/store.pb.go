@@ -1177,8 +1177,10 @@ type InventoryDigestResponse struct {
 	// Those of an entry.InventoryDigest.
 	Sums []uint64 `protobuf:"fixed64,2,rep,packed,name=sums,proto3" json:"sums,omitempty"`
 	// The room on the whole disk.
-	FreeBytes     int64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
-	TotalBytes    int64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	FreeBytes  int64 `protobuf:"varint,3,opt,name=free_bytes,json=freeBytes,proto3" json:"free_bytes,omitempty"`
+	TotalBytes int64 `protobuf:"varint,4,opt,name=total_bytes,json=totalBytes,proto3" json:"total_bytes,omitempty"`
+	// Some of the shard's copies that the store's scrub has found damaged. It needs protocol.SelfScrub.
+	Damaged       []*CopyID `protobuf:"bytes,1510,rep,name=damaged,proto3" json:"damaged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1239,6 +1241,13 @@ func (x *InventoryDigestResponse) GetTotalBytes() int64 {
 		return x.TotalBytes
 	}
 	return 0
+}
+
+func (x *InventoryDigestResponse) GetDamaged() []*CopyID {
+	if x != nil {
+		return x.Damaged
+	}
+	return nil
 }
 
 // GrantRequest lets another store read one copy for a while, to make a new copy from it.
@@ -1663,14 +1672,15 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x05after\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x05after\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\".\n" +
 	"\x16InventoryDigestRequest\x12\x14\n" +
-	"\x05shard\x18\x01 \x01(\rR\x05shard\"\x9e\x01\n" +
+	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xcf\x01\n" +
 	"\x17InventoryDigestResponse\x12/\n" +
 	"\arefusal\x18\x01 \x01(\x0e2\x15.quarry.store.RefusalR\arefusal\x12\x12\n" +
 	"\x04sums\x18\x02 \x03(\x06R\x04sums\x12\x1d\n" +
 	"\n" +
 	"free_bytes\x18\x03 \x01(\x03R\tfreeBytes\x12\x1f\n" +
 	"\vtotal_bytes\x18\x04 \x01(\x03R\n" +
-	"totalBytes\"z\n" +
+	"totalBytes\x12/\n" +
+	"\adamaged\x18\xe6\v \x03(\v2\x14.quarry.store.CopyIDR\adamaged\"z\n" +
 	"\fGrantRequest\x12$\n" +
 	"\x02id\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x02id\x12\x16\n" +
 	"\x06reader\x18\x02 \x01(\tR\x06reader\x12\x1f\n" +
@@ -1774,13 +1784,14 @@ var file_internal_storage_store_store_proto_depIdxs = []int32{
 	14, // 16: quarry.store.CopyInfoList.copies:type_name -> quarry.store.CopyInfo
 	3,  // 17: quarry.store.ListRequest.after:type_name -> quarry.store.CopyID
 	0,  // 18: quarry.store.InventoryDigestResponse.refusal:type_name -> quarry.store.Refusal
-	3,  // 19: quarry.store.GrantRequest.id:type_name -> quarry.store.CopyID
-	3,  // 20: quarry.store.ProgressRequest.id:type_name -> quarry.store.CopyID
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	3,  // 19: quarry.store.InventoryDigestResponse.damaged:type_name -> quarry.store.CopyID
+	3,  // 20: quarry.store.GrantRequest.id:type_name -> quarry.store.CopyID
+	3,  // 21: quarry.store.ProgressRequest.id:type_name -> quarry.store.CopyID
+	22, // [22:22] is the sub-list for method output_type
+	22, // [22:22] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_storage_store_store_proto_init() }
