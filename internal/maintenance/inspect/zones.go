@@ -151,8 +151,12 @@ func imbalance(zones []client.ZoneStatus) string {
 
 func (o observation) awayZoneProblems() (problems []Problem) {
 	for _, zone := range o.roster.AwayZones() {
+		what := "none of its stores answers."
+		if slices.ContainsFunc(o.roster.Able(config.Store), func(n *roster.Node) bool { return n.Zone == zone }) {
+			what = "too few of its stores have come back."
+		}
 		problems = append(problems, Problem{
-			"The zone " + zone + " is away: none of its stores answers.",
+			"The zone " + zone + " is away: " + what,
 			"Writes go to the other zones, in three copies. What the zone holds is waited for and not made anew, unless a slab is down to one copy.",
 			`Bring it back. Stripes may have no fragment to spare until then, so stop no other store. If it is gone for good, run "quarry zone lost ` + zone + `".`,
 		})

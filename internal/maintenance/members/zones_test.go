@@ -135,6 +135,33 @@ func TestAZoneThatIsAwayIsWaitedFor(t *testing.T) {
 	})
 }
 
+func TestAZoneThatIsPartlyBackIsStillWaitedFor(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 15, Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		check, away := inZones(c, 3), cutZone(c, "b")
+		layout := func() (stores []string) {
+			for i := range 12 {
+				stores = append(stores, c.Stores(fmt.Sprint("default/", i))...)
+			}
+			return stores
+		}
+		c.Sleep(time.Minute)
+		before := layout()
+		for _, name := range away[:3] { // Its meta node, and two stores of five.
+			c.Start(name)
+		}
+		c.Sleep(8 * time.Minute)
+		c.Check(slices.Equal(layout(), before), "the files went from %v to %v", before, layout())
+		what := c.Inspector.Status(context.Background()).Problems[0].What
+		c.Check(strings.Contains(what, "zone b is away: too few"), "the status says %q", what)
+
+		c.Start(away[3])
+		c.Until("the repair of the last two", 5*time.Minute, func() bool { return !slices.Contains(layout(), away[4]) && !slices.Contains(layout(), away[5]) })
+		c.Check(len(upStores(c, "default/0")) == 9, "a stripe is on %v", c.Stores("default/0"))
+		check()
+	})
+}
+
 func TestAFurtherLossIsRepairedWhileAZoneIsAway(t *testing.T) {
 	t.Parallel()
 	// Of five zones none has over two fragments, so a stripe has one to spare.

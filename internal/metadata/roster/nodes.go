@@ -68,15 +68,19 @@ func (r *Roster) record(account *Node) bool {
 	if account.GetId() == 0 || r.ConflictingNode(account) != nil || r.hasOutgrown(account) {
 		return false
 	}
+	before := &Roster{Nodes: r.Nodes}
 	r.Nodes = slices.Clone(r.Nodes)
 	if i, known := r.find(account.Name); known {
 		r.Nodes[i] = r.asRecorded(account, r.Nodes[i])
 	} else {
-		if zone := r.zoneFor(account); account.Zone != zone || account.GivenUp {
+		if zone := r.zoneFor(account); account.Zone != zone || account.GivenUp || account.Awaited {
 			account = account.CloneVT()
-			account.Zone, account.GivenUp = zone, false
+			account.Zone, account.GivenUp, account.Awaited = zone, false, false
 		}
 		r.Nodes = slices.Insert(r.Nodes, i, account)
+	}
+	if n := r.Node(account.Name); n.Zone != "" && n.isStoreIn(n.Zone) {
+		r.markAwaited(n.Zone, before.isAway(n.Zone))
 	}
 	return true
 }
@@ -88,7 +92,7 @@ func (r *Roster) asRecorded(account, known *Node) *Node {
 	if known.Role == string(config.Store) {
 		rack = known.Rack
 	}
-	zone, givenUp := known.Zone, known.GivenUp && account.Down
+	zone, givenUp, awaited := known.Zone, known.GivenUp && account.Down, known.Awaited && account.Down
 	if rack != known.Rack {
 		zone = r.zoneFor(account)
 	}
@@ -98,10 +102,11 @@ func (r *Roster) asRecorded(account, known *Node) *Node {
 			emptiedAt = r.Version
 		}
 	}
-	if account.DrainedAt != known.DrainedAt || account.Rack != rack || account.EmptiedAt != emptiedAt || account.Zone != zone || account.GivenUp != givenUp {
+	if account.DrainedAt != known.DrainedAt || account.Rack != rack || account.EmptiedAt != emptiedAt || account.Zone != zone ||
+		account.GivenUp != givenUp || account.Awaited != awaited {
 		account = account.CloneVT()
 		account.DrainedAt, account.Rack, account.EmptiedAt = known.DrainedAt, rack, emptiedAt
-		account.Zone, account.GivenUp = zone, givenUp
+		account.Zone, account.GivenUp, account.Awaited = zone, givenUp, awaited
 	}
 	return account
 }

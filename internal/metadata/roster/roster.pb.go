@@ -836,7 +836,9 @@ type Node struct {
 	// Empty in a cluster without zones. It needs protocol.Zones.
 	Zone string `protobuf:"bytes,1320,opt,name=zone,proto3" json:"zone,omitempty"`
 	// A store that has been down since the operator said that its zone is lost.
-	GivenUp       bool `protobuf:"varint,1321,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	GivenUp bool `protobuf:"varint,1321,opt,name=given_up,json=givenUp,proto3" json:"given_up,omitempty"`
+	// A store that is down in a zone which was away, and has only partly come back. It needs protocol.Zones.
+	Awaited       bool `protobuf:"varint,1510,opt,name=awaited,proto3" json:"awaited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1014,6 +1016,13 @@ func (x *Node) GetZone() string {
 func (x *Node) GetGivenUp() bool {
 	if x != nil {
 		return x.GivenUp
+	}
+	return false
+}
+
+func (x *Node) GetAwaited() bool {
+	if x != nil {
+		return x.Awaited
 	}
 	return false
 }
@@ -2969,7 +2978,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tImbalance\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12#\n" +
-	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xd9\x04\n" +
+	"\rsurplus_bytes\x18\x03 \x01(\x03R\fsurplusBytes\"\xf4\x04\n" +
 	"\x04Node\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x12\n" +
@@ -2998,7 +3007,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x04zone\x18\xa8\n" +
 	" \x01(\tR\x04zone\x12\x1a\n" +
 	"\bgiven_up\x18\xa9\n" +
-	" \x01(\bR\agivenUp\"\xdb\x01\n" +
+	" \x01(\bR\agivenUp\x12\x19\n" +
+	"\aawaited\x18\xe6\v \x01(\bR\aawaited\"\xdb\x01\n" +
 	"\x03Key\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12*\n" +

@@ -80,7 +80,7 @@ func (r *Roster) nodesIn(set *SetZones) []*Node {
 	for i, n := range nodes {
 		if zone, named := zoneOf[n.Rack]; zone != n.Zone && (named || len(zoneOf) == 0) {
 			nodes[i] = n.CloneVT()
-			nodes[i].Zone, nodes[i].GivenUp = zone, false
+			nodes[i].Zone, nodes[i].GivenUp, nodes[i].Awaited = zone, false, false
 		}
 	}
 	return nodes
@@ -94,28 +94,62 @@ func (r *Roster) setZones(set *SetZones) bool {
 	return true
 }
 
-// AwayZones returns, sorted, the zones that the cluster waits for: all their stores in service are down, and the
+// AwayZones returns, sorted, the zones that the cluster waits for: all their stores in service have been down, too few are back, and the
 // operator has not given them up. It is nil with fewer than three zones, as the data cannot be counted on to outlive one then.
 func (r *Roster) AwayZones() []string {
 	stores := r.WithRole(config.Store)
 	if !SpanZones(stores) {
 		return nil
 	}
-	return slices.DeleteFunc(Zones(slices.DeleteFunc(stores, func(n *Node) bool { return !n.Stays() })), r.hasStoreUp)
+	return slices.DeleteFunc(Zones(stores), func(zone string) bool { return !r.isAway(zone) })
 }
 
-func (r *Roster) hasStoreUp(zone string) bool {
-	return slices.ContainsFunc(r.Nodes, func(n *Node) bool { return n.isStoreIn(zone) && n.InService() && !n.Down })
+// zoneCount counts the stores that stay in a zone.
+type zoneCount struct{ up, down, awaited int }
+
+func (r *Roster) countZone(zone string) (count zoneCount) {
+	for _, n := range r.Nodes {
+		switch {
+		case !n.isStoreIn(zone) || !n.Stays():
+		case !n.Down:
+			count.up++
+		default:
+			if count.down++; n.Awaited {
+				count.awaited++
+			}
+		}
+	}
+	return count
+}
+
+// lacksMany reports whether more of a zone is down than failed disks would explain: over two stores, and over a quarter.
+func (c zoneCount) lacksMany() bool { return c.down > 2 && 3*c.down > c.up }
+
+func (r *Roster) isAway(zone string) bool {
+	count := r.countZone(zone)
+	return count.down > 0 && count.up == 0 || count.awaited > 0 && count.lacksMany()
+}
+
+// markAwaited keeps the wait for a zone going when its first stores return. If those had to take all that the others hold,
+// they would fill up, and the stripes would be repacked for want of stores. The nodes must have been cloned.
+func (r *Roster) markAwaited(zone string, wasAway bool) {
+	waits := wasAway && r.countZone(zone).lacksMany()
+	for i, n := range r.Nodes {
+		if awaited := waits && n.Down && n.Stays(); n.isStoreIn(zone) && n.Awaited != awaited {
+			r.Nodes[i] = n.CloneVT()
+			r.Nodes[i].Awaited = awaited
+		}
+	}
 }
 
 func (n *Node) isStoreIn(zone string) bool { return n.Zone == zone && n.Role == string(config.Store) }
 
-// AwaitedStores returns the names of the stores in those zones, but for the ones that are being drained.
+// AwaitedStores returns the names of the stores that are down in those zones, but for the ones that are being drained.
 func (r *Roster) AwaitedStores() map[string]bool {
 	awaited := map[string]bool{}
 	for _, zone := range r.AwayZones() {
 		for _, n := range r.Nodes {
-			if n.isStoreIn(zone) && n.Stays() {
+			if n.isStoreIn(zone) && n.Stays() && n.Down {
 				awaited[n.Name] = true
 			}
 		}
@@ -128,8 +162,8 @@ func (r *Roster) CheckGiveUp(zone string) error {
 	if zones := Zones(r.WithRole(config.Store)); !slices.Contains(zones, zone) {
 		return fmt.Errorf("%w in a zone %q: the stores' zones are %q", ErrNoSuchNode, zone, zones)
 	}
-	if r.hasStoreUp(zone) {
-		return fmt.Errorf("%w: the zone %s has a store that is up, so nothing waits for it: the copies on its other stores are replaced as usual", ErrRefused, zone)
+	if r.countZone(zone).up > 0 && !r.isAway(zone) {
+		return fmt.Errorf("%w: the zone %s is not away, so nothing waits for it: the copies on any stores that are down there are replaced as usual", ErrRefused, zone)
 	}
 	return nil
 }

@@ -2,6 +2,8 @@ package roster
 
 import (
 	"fmt"
+	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -91,4 +93,32 @@ func TestAZoneIsAwaitedUntilItIsGivenUp(t *testing.T) {
 	step("s1", false, 0)
 	step("s0", true, 0)
 	step("s1", true, 2)
+}
+
+// The model knows only the history of one zone of twelve stores.
+func TestAZoneIsAwayUntilMostOfItIsBack(t *testing.T) {
+	const stores = 12
+	var cluster config.Cluster
+	for i := range stores + 2 {
+		zone := string("bca"[min(i, 2)])
+		cluster.Founders = append(cluster.Founders, config.Founder{ID: uint64(i + 1), Name: fmt.Sprint("s", i), Role: config.Store, Rack: zone, Zone: zone})
+	}
+	r, random, down, away, partly := Founding(cluster), rand.New(rand.NewPCG(1, 1)), map[string]bool{}, false, 0
+	for step := range 20_000 {
+		n := r.Node(fmt.Sprint("s", 2+random.IntN(stores))).CloneVT()
+		n.Down, n.Awaited = random.IntN(10) < []int{9, 2}[step/60%2], random.IntN(2) == 0 // Its own word counts for nothing.
+		if down[n.Name] = true; !n.Down {
+			delete(down, n.Name)
+		}
+		r, away = r.Apply(&Command{Kind: &Command_Node{Node: n}}), len(down) == stores || away && len(down) > stores/4
+		if away && len(down) < stores {
+			partly++
+		}
+		if away != (len(r.AwayZones()) == 1) || away && !maps.Equal(r.AwaitedStores(), down) || away != (r.CheckGiveUp("a") == nil) {
+			t.Fatalf("at step %d, with %v down and away %v, %v are awaited", step, down, away, r.AwaitedStores())
+		}
+	}
+	if partly == 0 {
+		t.Error("the zone was never partly back")
+	}
 }
