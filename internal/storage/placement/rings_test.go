@@ -57,22 +57,3 @@ func TestMoreDisksShareTheRebuildOfOne(t *testing.T) {
 		}
 	}
 }
-
-// BenchmarkRebuild reports the hours that the busiest disk needs, at the pace of one that users keep busy, for disks of 15 TB.
-func BenchmarkRebuild(b *testing.B) {
-	const hoursAlone = 15e12 / 29e6 / 3600
-	for _, shape := range [][2]int{{24, 12}, {48, 60}} {
-		r, disks := servers(shape[0], shape[1]), shape[1]
-		for _, code := range []entry.Code{entry.Code_CODE_COPIES, entry.WidestCode} {
-			b.Run(fmt.Sprintf("disks=%d/%s", len(r.Nodes), code.Label()), func(b *testing.B) {
-				withPicker(b, r, func(p *placement.Picker) {
-					slabs, server := 2000*len(r.Nodes)/code.Width(), r.Node("store-0").Path()
-					for b.Loop() {
-						b.ReportMetric(hoursAlone*rebuild(p, code, slabs, func(store string) bool { return store == "store-0" }), "hours/disk")
-						b.ReportMetric(hoursAlone*float64(disks)*rebuild(p, code, slabs, func(store string) bool { return r.Node(store).Path() == server }), "hours/server")
-					}
-				})
-			})
-		}
-	}
-}

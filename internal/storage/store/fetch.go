@@ -53,6 +53,9 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 		if err != nil {
 			return false, err
 		}
+		if s.HardDisk {
+			rebuilder.spareTheBusiest()
+		}
 		gather, unconfirmed = rebuilder.gather, &rebuilder.unconfirmed
 	}
 	const seeksForAFile = 3 // To make it, sync it and name it.

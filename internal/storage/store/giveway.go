@@ -18,8 +18,8 @@ const (
 // traffic tells whether writers keep a store busy. Its times are elapsed ones.
 type traffic struct {
 	appends, countedFrom, busyUntil atomic.Int64
-	// usedAt is when a hard disk was last read or written for a user.
-	usedAt atomic.Int64
+	// users counts what a hard disk reads and writes for them.
+	users armUse
 	// repairedAt is when it last did either for a repair or a move.
 	repairedAt atomic.Int64
 }

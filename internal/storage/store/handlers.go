@@ -24,7 +24,7 @@ func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	}
 	now := s.rt.Elapsed()
 	if s.traffic.noteAppend(now); s.HardDisk {
-		s.traffic.usedAt.Store(int64(now))
+		s.traffic.users.add(now, ArmTime(seeksForASync, span.Length))
 	}
 	return s.engine.Append(ctx, id, slab.Addition{
 		Offset: request.Offset, Frames: request.Frames, Durability: durability, SpaceClass: room, ExpectedBytes: request.ExpectedBytes,
@@ -43,7 +43,7 @@ func (s *Server) read(ctx context.Context, request *ReadRequest) (rpc.Message, e
 			return nil, err
 		}
 	} else if s.HardDisk {
-		s.traffic.usedAt.Store(int64(s.rt.Elapsed()))
+		s.traffic.users.add(s.rt.Elapsed(), ArmTime(1, total))
 	}
 	spans := make([]slab.Span, len(request.Offsets))
 	for i := range spans {

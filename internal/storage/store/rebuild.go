@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
@@ -25,6 +27,16 @@ type rebuilder struct {
 	silent []*Source
 	// unconfirmed says that some frame was made from no more sources than it takes.
 	unconfirmed bool
+	// took, if it is set, has how long each source's last block took. The slowest is then the one that is not needed.
+	took map[*Source]time.Duration
+}
+
+// spareTheBusiest is for hard disks, where one that many repairs read from would set the pace of them all.
+// A fragment that is being moved stays the first source.
+func (r *rebuilder) spareTheBusiest() {
+	if len(r.sources) > r.code.Needed()+1 && entry.FragmentOf(r.sources[0].Copy) != r.fragment {
+		r.took = map[*Source]time.Duration{}
+	}
 }
 
 func newRebuilder(rt task.Runtime, coder *slab.ErasureCoder, id slab.ID, request *FetchRequest) (*rebuilder, error) {
@@ -52,20 +64,33 @@ func (r *rebuilder) gather(ctx context.Context, block slab.Span, read readFrom) 
 	stripe, blocks := r.coder.Stripe(r.code, r.id.Slab), make([][]byte, r.code.Width())
 	var useful, useless []*Source
 	unread, verdict := r.sources, ErrDamaged
-	defer func() { r.sources = append(append(useful, unread...), useless...) }()
+	defer func() {
+		sound := slices.Concat(useful, unread)
+		slices.SortStableFunc(sound, func(a, b *Source) int { return cmp.Compare(r.took[a], r.took[b]) })
+		r.sources = slices.Concat(sound, useless)
+	}()
 	for len(unread) > 0 && ctx.Err() == nil {
 		count := min(max(r.code.Needed()+1-len(useful), 1), len(unread))
 		if silent := slices.IndexFunc(unread[:count], r.isSilent); silent > 0 {
 			count = silent
 		}
 		answers, errs := make([][]byte, count), make([]error, count)
-		task.Each(r.rt, count, count, func(i int) { answers[i], errs[i] = read(unread[i]) })
+		began, ended := r.rt.Elapsed(), make([]time.Duration, count)
+		task.Each(r.rt, count, count, func(i int) {
+			answers[i], errs[i] = read(unread[i])
+			ended[i] = r.rt.Elapsed()
+		})
 		for i, source := range unread[:count] {
+			if r.took != nil {
+				r.took[source] = ended[i] - began
+			}
 			if fragment := entry.FragmentOf(source.Copy); stripe.Payload(fragment, block.Offset, answers[i]) != nil {
 				blocks[fragment], useful = answers[i], append(useful, source)
 				continue
 			}
-			useless = append(useless, source)
+			if useless = append(useless, source); r.took != nil {
+				r.took[source] = sourceTimeout // However quickly it has failed.
+			}
 			if err := errs[i]; err != nil && !errors.Is(err, ErrMissing) && !errors.Is(err, ErrDamaged) {
 				if verdict = unanswered(err); !r.isSilent(source) {
 					r.silent = append(r.silent, source)

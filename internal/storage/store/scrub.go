@@ -65,7 +65,7 @@ func (i localInventory) Scrub(ctx context.Context, timeline uint64, request *Sha
 		return err
 	}
 	err = s.verify(ctx, request, func(bytes int64) error {
-		if last := time.Duration(s.traffic.repairedAt.Load()); s.HardDisk && last != 0 && s.rt.Elapsed()-last < idleAfter {
+		if last := time.Duration(s.traffic.repairedAt.Load()); s.HardDisk && last != 0 && s.rt.Elapsed()-last < useMemory {
 			_ = s.sleep(ctx, scrubRest) // The pace below reports the end of ctx.
 		}
 		pace(bytes)
