@@ -37,7 +37,7 @@ const (
 	gatheredShort = 64
 	bulkGrowth    = 8
 	leastGrowth   = 1.5
-	staleAfter    = 24 * time.Hour
+	staleAfter    = 6 * time.Hour
 
 	_ = uint64(placement.LongestSlab - wantedCopy - shortCopy) // Asserts that a merge makes one slab.
 )
@@ -103,6 +103,22 @@ func fillings(slabs []*smallSlab) (sets [][]*smallSlab, rest []*smallSlab) {
 		}
 	}
 	return sets, slabs[first:]
+}
+
+func sizeOf(slabs []*smallSlab) (length, chunkCount int64) {
+	for _, slab := range slabs {
+		length, chunkCount = length+slab.LiveLength(), chunkCount+slab.Chunks
+	}
+	return length, chunkCount
+}
+
+// withRest adds what was left over to the last set, if that has the room.
+func withRest(sets [][]*smallSlab, rest []*smallSlab) [][]*smallSlab {
+	last := slices.Concat(sets[len(sets)-1], rest)
+	if length, chunkCount := sizeOf(last); length <= placement.LongestSlab && chunkCount <= catalog.FullSlabChunks {
+		sets[len(sets)-1] = last
+	}
+	return sets
 }
 
 // mergePlan is what a plan goes by.
@@ -171,15 +187,14 @@ func (p mergePlan) inBulk(group []*smallSlab) [][]*smallSlab {
 	if !quiet && len(rest) < gatheredShort {
 		return sets
 	}
-	growth, length := float64(bulkGrowth), int64(0)
+	if length, _ := sizeOf(rest); quiet && length >= shortCopy*5/4 {
+		return append(sets, rest)
+	} else if quiet && len(sets) > 0 {
+		return withRest(sets, rest)
+	}
+	growth := float64(bulkGrowth)
 	if !anyYounger(staleAfter) {
 		growth = leastGrowth
-	}
-	for _, slab := range rest {
-		length += slab.LiveLength()
-	}
-	if quiet && length >= shortCopy*5/4 {
-		return append(sets, rest)
 	}
 	sortBy(rest, (*smallSlab).LiveLength)
 	if count := mergeable(rest, (*smallSlab).LiveLength, wantedCopy, growth); count > 0 {
