@@ -85,9 +85,10 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		if err != nil {
 			return nil, err
 		}
+		dial := dialer{balance.NewDials(), tlsConfig}
 		options.Transport = &http.Transport{
-			DialContext:         pacedDial(balance.NewDials()),
-			TLSClientConfig:     tlsConfig,
+			DialContext:         dial.plain,
+			DialTLSContext:      dial.secured,
 			MaxIdleConnsPerHost: idleConnections,
 			IdleConnTimeout:     idleTimeout,
 			DisableCompression:  true,

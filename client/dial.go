@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"crypto/tls"
 	"net"
 	"sync/atomic"
 
@@ -31,14 +32,50 @@ func (d *demand) begin(string) {
 	d.open.Store(&open)
 }
 
-// pacedDial lets probes pass, as they have no demand.
-func pacedDial(dials *balance.Dials) func(ctx context.Context, network, address string) (net.Conn, error) {
-	return func(ctx context.Context, network, address string) (net.Conn, error) {
-		if d, ok := ctx.Value(demandKey{}).(*demand); ok {
-			if open := *d.open.Load(); !dials.Await(open) {
-				return nil, context.Cause(open)
-			}
-		}
-		return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+// dialer opens the connections of the client's own transport.
+type dialer struct {
+	dials *balance.Dials
+	trust *tls.Config
+}
+
+func (d dialer) plain(ctx context.Context, network, address string) (net.Conn, error) {
+	done, err := d.await(ctx)
+	if err != nil {
+		return nil, err
 	}
+	defer done()
+	return (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+}
+
+func (d dialer) secured(ctx context.Context, network, address string) (net.Conn, error) {
+	done, err := d.await(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
+	conn, err := (&net.Dialer{Timeout: dialTimeout}).DialContext(ctx, network, address)
+	if err != nil {
+		return nil, err
+	}
+	trust := d.trust.Clone()
+	trust.ServerName, _, _ = net.SplitHostPort(address) // It has just been dialled.
+	secured := tls.Client(conn, trust)
+	if err := secured.HandshakeContext(ctx); err != nil {
+		_ = conn.Close() // The handshake's failure says more.
+		return nil, err
+	}
+	return secured, nil
+}
+
+// await lets probes pass, as they have no demand.
+func (d dialer) await(ctx context.Context) (done func(), _ error) {
+	wanted, ok := ctx.Value(demandKey{}).(*demand)
+	if !ok {
+		return func() {}, nil
+	}
+	open := *wanted.open.Load()
+	if done = d.dials.Await(open); done == nil {
+		return nil, context.Cause(open)
+	}
+	return done, nil
 }

@@ -131,8 +131,7 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 	link := target.take(now)
 	if link == nil {
 		var err error
-		if link, err = c.connect(target); err != nil {
-			target.fail(choice, time.Since(now))
+		if link, err = c.connect(target, choice); err != nil {
 			return Response{}, err
 		}
 	}
@@ -147,7 +146,7 @@ func (c *Client) Do(request *Request, consume func(io.Reader) error) (Response, 
 	}
 	link.close()
 	if response.Status == 0 {
-		target.fail(choice, time.Since(now))
+		target.fail(choice, time.Since(now), err)
 	}
 	return response, err
 }
@@ -214,19 +213,21 @@ func (s *server) put(link *connection) {
 	link.idleSince = time.Now()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.handOver(link) {
+	if len(s.waiters) > 0 {
+		s.handOver(link, nil)
+	} else {
 		s.idle = append(s.idle, link)
 	}
 }
 
 // fail also drops the idle connections: if the server died, each of them would
 // fail a request of its own, even after the server is back.
-func (s *server) fail(choice *balance.Gateway, after time.Duration) {
+func (s *server) fail(choice *balance.Gateway, after time.Duration, cause error) {
 	choice.Failed(after)
 	s.mu.Lock()
 	stale := s.idle
 	for s.idle = nil; len(s.waiters) > 0; {
-		s.handOver(nil)
+		s.handOver(nil, cause)
 	}
 	s.mu.Unlock()
 	for _, link := range stale {

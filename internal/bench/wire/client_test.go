@@ -132,3 +132,28 @@ func TestARequestDoesNotWaitOutAFrozenServer(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+func TestRequestsThatWaitForAConnectionAllEnd(t *testing.T) {
+	const requests = 1000
+	server := httptest.NewServer(http.HandlerFunc(echo))
+	client, err := NewClient(t.Context(), []string{server.URL}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	client.PaceDials()
+	for _, want := range []int64{requests, 0} {
+		var answered atomic.Int64
+		var all sync.WaitGroup
+		for range requests {
+			all.Go(func() {
+				if _, _, err := fetch(client, Request{Method: "GET", Path: "/"}); err == nil {
+					answered.Add(1)
+				}
+			})
+		}
+		if all.Wait(); answered.Load() != want {
+			t.Errorf("%d were answered, not %d", answered.Load(), want)
+		}
+		server.Close()
+	}
+}
