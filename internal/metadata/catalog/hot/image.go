@@ -6,13 +6,14 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/klauspost/compress/s2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/sidefile"
 )
 
-// An image is a side file with all files of a snapshot. Each of its blocks has some of them, one after another.
+// An image is a side file with all files of a snapshot. Each of its blocks has some of them, one after another, compressed by S2.
 // Numbers are uvarints, and bytes follow their length:
 //
 //	bytes     the file's Entry
@@ -24,17 +25,20 @@ const imageKind, blockBytes = "hot", 128 << 10
 // writeImage holds no lock while it writes, so the shard goes on.
 func (s *Snapshot) writeImage(image *sidefile.File) error {
 	var c encoder
-	var block []byte
+	var block, compressed []byte
+	flush := func() error {
+		compressed, block = s2.Encode(compressed[:cap(compressed)], block), block[:0]
+		return image.Append(compressed)
+	}
 	for _, id := range s.sorted() {
 		v, hot := s.get(id)
 		if !hot {
 			continue
 		}
 		if len(block) >= blockBytes {
-			if err := image.Append(block); err != nil {
+			if err := flush(); err != nil {
 				return err
 			}
-			block = block[:0]
 		}
 		block = protowire.AppendBytes(block, c.encode(&v.record))
 		block = binary.AppendUvarint(binary.AppendUvarint(block, v.storedTo), uint64(len(v.pages)))
@@ -42,16 +46,20 @@ func (s *Snapshot) writeImage(image *sidefile.File) error {
 			block = protowire.AppendBytes(binary.AppendUvarint(block, p.end), p.extents)
 		}
 	}
-	return image.Append(block)
+	return flush()
 }
 
 // readImage fills an empty table, whatever its limits are. The files count as changed now.
 func (t *Table) readImage(image *sidefile.File, now int64) error {
-	err := image.Blocks(0, image.Bytes(), func(block []byte, _ int64) error {
-		for r := (blockReader{rest: block}); len(r.rest) > 0; {
-			if t.readFile(&r, now); r.err != nil {
-				return image.Damaged(fmt.Sprintf("cannot be read (%v)", r.err))
-			}
+	var block []byte
+	err := image.Blocks(0, image.Bytes(), func(compressed []byte, _ int64) error {
+		var r blockReader
+		block, r.err = s2.Decode(block[:cap(block)], compressed)
+		for r.rest = block; len(r.rest) > 0 && r.err == nil; {
+			t.readFile(&r, now)
+		}
+		if r.err != nil {
+			return image.Damaged(fmt.Sprintf("cannot be read (%v)", r.err))
 		}
 		return nil
 	})
