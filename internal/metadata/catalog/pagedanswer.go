@@ -49,7 +49,7 @@ func (p *layoutPage) fill() {
 	defer gatheredPages.Put(gathered)
 	p.page = (*gathered)[:0]
 	p.pages.scanEncoded(e, a.From, func(key, page []byte) bool {
-		more = p.addPage(key, page)
+		more = int64(number(key, 2)) < a.To && p.addWhole(key, page) || p.addPage(key, page)
 		return more
 	})
 	if more && a.To > e.LastPageFrom {
@@ -63,6 +63,21 @@ func (p *layoutPage) fill() {
 	default:
 		a.Extents = decodePage(entrySpace.key(e.Id), p.page)
 	}
+}
+
+// addWhole takes a page that ends within the range without a look at its extents, if it can. A long layout is nearly all such pages.
+func (p *layoutPage) addWhole(key, page []byte) (added bool) {
+	if begun, allTimesKept := len(p.page) > 0, p.keptTimesAt(1); !begun || !allTimesKept || p.listsSlabs || len(page) >= p.bytes {
+		return false
+	}
+	count, err := countPage(page)
+	if err != nil {
+		damaged(key, err)
+	}
+	if added = count <= p.room; added {
+		p.page, p.room, p.bytes = append(p.page, page...), p.room-count, p.bytes-len(page)
+	}
+	return added
 }
 
 func (p *layoutPage) addPage(key, page []byte) (more bool) {

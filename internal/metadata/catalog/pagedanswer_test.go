@@ -41,8 +41,9 @@ func TestAnAnswerHasTheExtentsThatOverlapItsRange(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		h := newHarness(time.Minute).withLimits(drawLimits(t))
 		writes, offsets := rapid.IntRange(1, 30).Draw(t, "writes"), rapid.Int64Range(0, 200)
+		alwaysKeptTimes := rapid.Bool().Draw(t, "always kept times")
 		for i := range writes {
-			h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1, Sequence: h.index}, Ticket: new(uint64(0)), KeepsTimes: i > writes/2}})
+			h.do(&Command_Renew{&Renew{Lease: &Lease{Holder: 1, Sequence: h.index}, Ticket: new(uint64(0)), KeepsTimes: alwaysKeptTimes || i > writes/2}})
 			chunk := h.chunk(&Slab{Id: entry.NewID(1, 1<<20+uint64(i%3)), Kind: SlabKind(i % 2)}, rapid.Int64Range(1, 20).Draw(t, "length"))
 			h.now = h.now.Add(time.Second)
 			h.change(&Change{Verb: Verb(min(i, 1)) * Verb_VERB_OVERWRITE, Target: &Target{Name: "b/f"}, Offset: offsets.Draw(t, "offset"), Writer: 1, Chunks: []*NewChunk{chunk}})
@@ -57,6 +58,10 @@ func TestAnAnswerHasTheExtentsThatOverlapItsRange(t *testing.T) {
 		holds := func(hold *Hold, slab uint64) bool { return hold.Slab == slab }
 		if a.More != more || !slices.EqualFunc(a.Extents, want, same) || !slices.EqualFunc(a.Holds, entry.Slabs(want), holds) {
 			t.Fatalf("%v is answered with %v, and not with %v", q, a, want)
+		}
+		q.Detail = false
+		if brief := v.Ask(q.Query()); brief.More != more || !slices.EqualFunc(brief.Extents, a.Extents, (*entry.Extent).EqualVT) {
+			t.Fatalf("%v is answered with %v, and with details with %v", q, brief, a)
 		}
 	})
 }
