@@ -124,6 +124,9 @@ const (
 	// BriefWitnesses lets a store answer that it has just what it was told, and not repeat that.
 	BriefWitnesses = LiveArchive
 
+	// ShortRings lets a store leave out of its ring the entries that it has just saved. It learns of that by a request that allows a brief answer.
+	ShortRings = BriefWitnesses
+
 	// ComparedLeaders has followers tell their leader how their own machines fare.
 	ComparedLeaders = LiveArchive
 

@@ -1,10 +1,12 @@
 package store
 
 import (
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
@@ -16,6 +18,9 @@ import (
 // one lap each. A lap begins with a record of all groups, and each further record has those that have changed. A record is a
 // checksum, the lap's number, a length and a timeline.Updates. The files are filled with zeros in advance, so an fsync
 // allocates nothing, and works on a full disk.
+//
+// A busy leader tells each entry about twice, as its next round leaves before the last is applied. So from protocol.ShortRings
+// on, a record has an empty entry in place of one that its group's last record of the lap has at the same index.
 
 // RingFile is the name of those files, but for a last digit.
 const RingFile = WitnessFile + ".ring"
@@ -37,6 +42,56 @@ type ring struct {
 	// used is how much of its file the lap has filled, or zero if the next record must begin another.
 	used   int
 	buffer []byte
+	// recorded has each group's last record of the lap. Records are shortened by that once shortens is set.
+	recorded lastRecords
+	shortens atomic.Bool
+}
+
+// lastRecords are by group.
+type lastRecords map[uint32]timeline.Stretch
+
+// follow notes a whole record.
+func (l lastRecords) follow(record *timeline.Updates) {
+	for _, u := range record.Updates {
+		l[u.GetLatest().GetGroup()] = u.Stretch()
+	}
+}
+
+// entryFor returns the entry that the last record has in the place of one of an update, or nil.
+func (l lastRecords) entryFor(u *timeline.Update, at int) *timeline.TailEntry {
+	last, index := l[u.GetLatest().GetGroup()], u.GetLatest().GetIndex()+1+uint64(at)
+	if index <= last.Point.GetIndex() || index > last.LastIndex() {
+		return nil
+	}
+	return last.Entries[index-last.Point.GetIndex()-1]
+}
+
+var repeatedEntry = &timeline.TailEntry{}
+
+// shortened leaves the record as it is.
+func (l lastRecords) shortened(record *timeline.Updates) *timeline.Updates {
+	short, updates := &timeline.Updates{Seals: record.Seals}, make([]timeline.Update, len(record.Updates))
+	for i, u := range record.Updates {
+		updates[i].Latest, updates[i].Entries = u.Latest, slices.Clone(u.Entries)
+		for at, entry := range u.Entries {
+			if entry.EqualVT(l.entryFor(u, at)) {
+				updates[i].Entries[at] = repeatedEntry
+			}
+		}
+		short.Updates = append(short.Updates, &updates[i])
+	}
+	return short
+}
+
+// restore makes a record whole again.
+func (l lastRecords) restore(record *timeline.Updates) {
+	for _, u := range record.Updates {
+		for at, entry := range u.Entries {
+			if entry.EqualVT(repeatedEntry) {
+				u.Entries[at] = cmp.Or(l.entryFor(u, at), entry)
+			}
+		}
+	}
 }
 
 func ringName(lap uint64) string { return fmt.Sprint(RingFile, lap%2) }
@@ -63,7 +118,7 @@ func openRing(engine *slab.Engine) (r *ring, records []*timeline.Updates, _ erro
 
 // decodeLap stops at the first record that is torn, or left from an earlier lap.
 func decodeLap(content []byte) (lap uint64, records []*timeline.Updates) {
-	for len(content) >= ringHeaderBytes {
+	for recorded := (lastRecords{}); len(content) >= ringHeaderBytes; {
 		number, end := binary.LittleEndian.Uint64(content[8:]), ringHeaderBytes+int(binary.LittleEndian.Uint32(content[16:]))
 		if end > len(content) || lap != 0 && number != lap {
 			break
@@ -72,6 +127,8 @@ func decodeLap(content []byte) (lap uint64, records []*timeline.Updates) {
 		if _, intact := disk.CutChecksum(content[:end]); !intact || record.UnmarshalVT(content[ringHeaderBytes:end]) != nil {
 			break
 		}
+		recorded.restore(record)
+		recorded.follow(record)
 		lap, records, content = number, append(records, record), content[end:]
 	}
 	return lap, records
@@ -96,13 +153,18 @@ func (r *ring) exists() bool { return r.sizes != [2]int{} }
 // write adds a record of the changed groups, or else begins a lap with one of all. The function that it returns makes that
 // durable, and may run beside later writes. If it fails, the disk is out of service.
 func (r *ring) write(now time.Duration, changed *timeline.Updates, all func() *timeline.Updates) (sync func() error, err error) {
-	record, at := r.encode(r.lap, changed), r.used
+	short := changed
+	if r.shortens.Load() {
+		short = r.recorded.shortened(changed)
+	}
+	record, at := r.encode(r.lap, short), r.used
 	if at == 0 || at+len(record) > r.sizes[r.lap%2] {
 		return func() error { return nil }, r.beginLap(now, all())
 	}
 	r.used = 0
 	if sync, err = r.engine.PatchFile(ringName(r.lap), record, int64(at)); err == nil {
 		r.used = at + len(record)
+		r.recorded.follow(changed)
 	}
 	return sync, err
 }
@@ -124,13 +186,15 @@ func (r *ring) beginLap(now time.Duration, all *timeline.Updates) error {
 	}
 	if err == nil {
 		r.lap, r.began, r.used, *size = lap, now, len(record), max(*size, len(padded))
+		r.recorded = lastRecords{}
+		r.recorded.follow(all)
 	}
 	return err
 }
 
 // remove gives the room back.
 func (r *ring) remove() error {
-	r.used = 0
+	r.used, r.recorded = 0, nil
 	err := errors.Join(r.engine.RemoveFile(ringName(r.lap+1)), r.engine.RemoveFile(ringName(r.lap)))
 	if err == nil {
 		r.sizes = [2]int{}

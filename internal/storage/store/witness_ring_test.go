@@ -1,7 +1,9 @@
 package store_test
 
 import (
+	"bytes"
 	"context"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -52,6 +54,40 @@ func TestATailThatWasSavedOutlivesAPowerCutAtAnyMoment(t *testing.T) {
 			c.Check(saved == 1 || seen.TailOf(loneGroup).GetLastIndex() >= saved, "%d was saved, and the store has %v", saved, seen)
 		}
 		c.Check(saved > 100, "only %d entries were saved, which fill no ring", saved)
+	})
+}
+
+// The model is the list of all entries. Each update repeats some of the last, and now and then a store is given other bytes for those.
+func TestAShortenedRingGivesAllEntriesBack(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const entryBytes = 1000
+		random, entries, applied := rand.New(rand.NewPCG(1, 1)), []*timeline.TailEntry{nil, nil}, 1
+		newEntry := func(index int) *timeline.TailEntry {
+			return &timeline.TailEntry{Stamp: uint64(index), Encrypted: bytes.Repeat([]byte{byte(random.Uint32())}, entryBytes)}
+		}
+		witness := func(request *timeline.Updates) *timeline.Points {
+			seen, err := c.Inspector.Stores.Witness(context.Background(), "store-1", request)
+			c.Must(err)
+			return seen
+		}
+		for range 40 {
+			for range 1 + random.IntN(40) {
+				applied = max(applied, len(entries)-1-random.IntN(5))
+				if at := applied + 1; at < len(entries) && random.IntN(10) == 0 {
+					entries[at] = newEntry(at)
+				}
+				entries = append(entries, newEntry(len(entries)))
+				point := &timeline.Point{Group: loneGroup, Timeline: 7, Term: 2, Index: uint64(applied), Stamp: uint64(applied)}
+				seen := witness(&timeline.Updates{Updates: []*timeline.Update{{Latest: point, Entries: entries[applied+1:], Refill: true}}, Urgent: true, Brief: true})
+				c.Check(len(seen.AsTold) == 1 && !seen.Unsaved && !seen.TailsUnsaved, "entry %d got %v", len(entries)-1, seen)
+			}
+			c.CutPower("store-1")
+			c.Start("store-1")
+			seenByFirstStore(c)
+			tail := witness(&timeline.Updates{Seals: []*timeline.Seal{{Group: loneGroup, Term: 2, Candidate: 1}}, Urgent: true}).TailOf(loneGroup)
+			c.Check(slices.EqualFunc(tail.GetEntries(), entries[applied+1:], (*timeline.TailEntry).EqualVT), "the entries after %d have changed", applied)
+		}
 	})
 }
 
