@@ -231,3 +231,24 @@ func TestNoLineHasASecretAndNoneIsForged(t *testing.T) {
 		s.quarry(8, "audit", "--verify", "trail")
 	}
 }
+
+func TestRefusalsForARetentionAreRecordedAndARetainedTrailGrows(t *testing.T) {
+	s := newSite(t, 1)
+	s.quarry(0, "bucket", "rule", "logs/", "--retain", "1h", "--yes")
+	s.quarry(0, "bucket", "rule", "trail/", "--retain", "1h", "--yes")
+	s.quarry(0, "audit", "--to", "trail")
+	s.Gateway(0).Do(t, "POST", "/v1/files/logs/a?append", []byte("wired 900")).Want(t, 200)
+	s.Gateway(0).Do(t, "PATCH", "/v1/files/logs/a?offset=6", []byte("100")).WantError(t, 403, "retained")
+	deletion := &s3.DeleteObjectsInput{Bucket: new("logs"), Delete: &types.Delete{Objects: []types.ObjectIdentifier{{Key: new("a")}}}}
+	must(s.s3(s.S3.AccessKey, s.S3.SecretKey).DeleteObjects(t.Context(), deletion))(t)
+	own := s.trailFiles("trail")[0]
+	s.Admin(0).Do(t, "DELETE", "/v1/files/"+own, nil).WantError(t, 403, "retained")
+	for _, refusal := range []string{"overwrite logs/a 403", "delete_many logs/a 403", "delete " + own + " 403"} {
+		if l := s.await("trail", refusal); l.Code != "retained" || l.Count != 1 {
+			t.Errorf("%s has the line %#v", refusal, l)
+		}
+	}
+	if slices.ContainsFunc(s.lines("trail"), func(l line) bool { return l.Status == begun }) {
+		t.Errorf("a refusal has a line that is not summed up: %v", s.lines("trail"))
+	}
+}
