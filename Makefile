@@ -75,6 +75,7 @@ test-long-rest:
 shippers: bin/shippers/usr
 	$(call install,$(SHIPPER_LIBRARIES))
 	go build -C test/shippers/clients -o $(CURDIR)/bin/shippers/ ./...
+	go build -C test/shippers/collector -o $(CURDIR)/bin/shippers/ .
 
 bin/shippers/usr:
 	rm -rf bin/shippers && mkdir -p bin/shippers

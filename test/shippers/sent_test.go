@@ -5,6 +5,7 @@ package shippers_test
 import (
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"regexp"
 	"slices"
 	"strconv"
@@ -18,6 +19,8 @@ import (
 type request struct {
 	numbers []int
 	status  int
+	// sum tells bodies apart, also compressed ones.
+	sum uint32
 }
 
 // ledger has the requests that were passed on to a gateway, in order.
@@ -30,7 +33,7 @@ var numberedLine = regexp.MustCompile(`line (\d+)\.`)
 
 // note returns the function that takes the request's status.
 func (l *ledger) note(body []byte) func(status int) {
-	var r request
+	r := request{sum: crc32.ChecksumIEEE(body)}
 	for _, line := range numberedLine.FindAllSubmatch(body, -1) {
 		number, _ := strconv.Atoi(string(line[1])) // It is a few digits.
 		r.numbers = append(r.numbers, number)
@@ -95,7 +98,7 @@ func checkReordered(stored []int, sent []request, written int) error {
 }
 
 func TestTheCheckOfWhatWasSent(t *testing.T) {
-	sent := []request{{[]int{0, 1}, 404}, {[]int{2}, 200}, {[]int{3, 4}, 503}, {[]int{4}, 200}, {[]int{3}, 200}}
+	sent := []request{{[]int{0, 1}, 404, 0}, {[]int{2}, 200, 0}, {[]int{3, 4}, 503, 0}, {[]int{4}, 200, 0}, {[]int{3}, 200, 0}}
 	for isRight, all := range map[bool][][]int{
 		true:  {{2, 4, 3}, {2, 3, 4, 4, 3}, {2, 4, 3, 3, 4}},
 		false: {{2, 3, 4}, {2, 4}, {2, 4, 4, 3}, {2, 3, 4, 3}, {3, 4, 2, 4, 3}, {0, 1, 2, 4, 3}, {2, 3, 4, 3, 4, 4, 3}},

@@ -47,6 +47,11 @@ func tryPorts() (portRange, error) {
 	return portRange{}, errors.New("no range of loopback ports is free")
 }
 
+// SpareAddress is one on loopback that the cluster has reserved and does not use, for a program that runs beside it.
+func (c *Cluster) SpareAddress() string {
+	return fmt.Sprint("127.0.0.1:", c.ports.first+portsPerCluster-2)
+}
+
 func (r portRange) release() error { return r.claim.Close() }
 
 func allFree(first, end int) bool {
