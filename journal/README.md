@@ -77,6 +77,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [media, sharing and proxies](media.md)
 - [keys](keys.md)
 - [the audit trail](audit-trail.md)
+- [when very many files expire](mass-expiry.md)
 - [keys with a prefix, an expiry or the right to create](limited-keys.md)
 - [buckets' rules](bucket-rules.md)
 - [how files follow them](files-follow-rules.md)

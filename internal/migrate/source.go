@@ -129,7 +129,7 @@ func (s *Source) pages(ctx context.Context) iter.Seq2[[]string, error] {
 				for i, file := range page.Files {
 					names[i] = bucket + "/" + file.Key
 				}
-				if !yield(names, err) || err != nil {
+				if (len(names) > 0 || err != nil) && !yield(names, err) || err != nil {
 					return
 				}
 				after = page.Next

@@ -52,6 +52,9 @@ const (
 	// KeptRefusals has a 412 bind every attempt with the same idempotency key and conditions.
 	KeptRefusals = LiveArchive
 
+	// MassExpiries has a shard tell its reclaimer that very many files have expired.
+	MassExpiries = LiveArchive
+
 	// AuditTrail lets a cluster refuse the changes that have no line in its audit trail.
 	AuditTrail = LiveArchive
 

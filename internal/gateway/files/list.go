@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,8 @@ const (
 	queriesPerListing = 128
 	// listingTimeout bounds one page, which may have to pass any number of names whose files have expired.
 	listingTimeout = time.Minute
+	// mostPassed is about how many of those a page passes, if it may end early.
+	mostPassed = 10_000
 )
 
 // Listing asks for the keys of a bucket that have a prefix and come after a key.
@@ -52,6 +55,19 @@ func (s *Service) Browse(ctx context.Context, l Listing) (listed []Listed, more 
 	return s.lister.list(ctx, l, l.Bucket+"/", l.Bucket+"/"+l.After)
 }
 
+// BrowsePage is Browse for a client. It returns the key after which to go on, or "" at the end. Among very many
+// expired names the page ends early, and may be empty. One with a limit of 1 never does, as it asks whether there is any file.
+func (s *Service) BrowsePage(ctx context.Context, l Listing) (listed []Listed, next string, err error) {
+	if err := s.checkListing(ctx, l); err != nil {
+		return nil, "", err
+	}
+	passable := mostPassed
+	if l.Limit == 1 {
+		passable = math.MaxInt
+	}
+	return s.lister.listPassing(ctx, l, l.Bucket+"/", l.Bucket+"/"+l.After, passable)
+}
+
 func (s *Service) checkListing(ctx context.Context, l Listing) error {
 	if l.Limit < 1 || max(len(l.Prefix), len(l.After), len(l.Delimiter)) > MaxKeyBytes {
 		return fmt.Errorf("%w: limit is at least 1, and prefix and after have at most %d bytes", ErrInvalid, MaxKeyBytes)
@@ -72,9 +88,15 @@ type lister struct {
 
 // list returns a page of the names that begin with root and come after a name. Their keys leave root out.
 func (ls *lister) list(ctx context.Context, l Listing, root, after string) (listed []Listed, more bool, err error) {
+	listed, next, err := ls.listPassing(ctx, l, root, after, math.MaxInt)
+	return listed, next != "", err
+}
+
+// listPassing ends the page with the round in which it has passed so many dead candidates.
+func (ls *lister) listPassing(ctx context.Context, l Listing, root, after string, passable int) (listed []Listed, next string, err error) {
 	permit, err := ls.listings.Acquire(ctx, flowKeyOf(ctx), listingWeight(l.Limit))
 	if err != nil {
-		return nil, false, err
+		return nil, "", err
 	}
 	defer permit.Release()
 	ctx, cancel := ls.rt.WithTimeout(meta.ImpatientForRules(ctx), listingTimeout)
@@ -86,12 +108,12 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 	// Each round that finds dead candidates asks for more extra ones, so that a long run of them costs few rounds.
 	for cursor, extra := query.Past(after), 0; len(listed) <= limit; extra = min(2*extra+8, catalog.MaxListPage) {
 		wanted := limit + 1 - len(listed) + extra
-		candidates, err := ls.mergeShards(ctx, query, cursor, wanted)
+		candidates, cut, err := ls.mergeShards(ctx, query, cursor, wanted, passable)
 		if err != nil {
-			return nil, false, err
+			return nil, "", err
 		}
 		if err := ls.confirm(ctx, candidates); err != nil {
-			return nil, false, err
+			return nil, "", err
 		}
 		if endedRenames(candidates, repeatedTo) {
 			if repeatedTo = candidates[len(candidates)-1].end; len(candidates) < wanted {
@@ -105,13 +127,23 @@ func (ls *lister) list(ctx context.Context, l Listing, root, after string) (list
 			}
 			if cursor = c.end; c.live {
 				listed = append(listed, c.describe(root))
+			} else {
+				passable--
 			}
 		}
-		if len(candidates) < wanted {
+		if cut == "" && len(candidates) < wanted {
 			break
+		} else if cut == "" && passable <= 0 {
+			cut = candidates[len(candidates)-1].name
+		}
+		if cut != "" && len(listed) <= limit {
+			return listed, cut[len(root):], nil
 		}
 	}
-	return listed[:min(len(listed), limit)], len(listed) > limit, nil
+	if len(listed) > limit {
+		return listed[:limit], listed[limit-1].Key, nil
+	}
+	return listed, "", nil
 }
 
 // candidate is a name or a group that is listed if it proves to be live.

@@ -27,6 +27,8 @@ type pageMerge struct {
 	byEnd map[string]*candidate
 	// through is where the page ends at the latest. It is "" until there are enough candidates.
 	through string
+	// passed is about how many dead names the shards have stepped over.
+	passed int
 }
 
 // shardCursor is how far a shard has been listed.
@@ -36,8 +38,9 @@ type shardCursor struct {
 	exhausted bool
 }
 
-// mergeShards returns the next candidates in order. They are fewer than wanted only if there are no more.
-func (ls *lister) mergeShards(ctx context.Context, query *catalog.List, after string, wanted int) ([]*candidate, error) {
+// mergeShards returns the next candidates in order. They are fewer than wanted only if there are no more,
+// or if it has passed so many dead names. Then they are all up to the name or group that it returns too.
+func (ls *lister) mergeShards(ctx context.Context, query *catalog.List, after string, wanted, passable int) (_ []*candidate, cut string, _ error) {
 	m := &pageMerge{wanted: wanted, byEnd: map[string]*candidate{}}
 	behind := make([]shardCursor, ls.meta.Shards())
 	// The first shard to report a group is asked to confirm it, so listings take turns in where they begin.
@@ -56,16 +59,24 @@ func (ls *lister) mergeShards(ctx context.Context, query *catalog.List, after st
 			answer, err := ls.meta.Ask(ctx, c.shard, next.Query())
 			if err == nil {
 				c.reached, c.exhausted = string(answer.LastName), !answer.More
-				m.add(c.shard, answer)
+				m.add(c.shard, next, answer)
 			}
 			return err
 		}); err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		page = m.trim()
 		behind = slices.DeleteFunc(behind, func(c shardCursor) bool { return c.exhausted || m.through != "" && c.reached >= m.through })
+		if len(behind) == 0 || m.passed < passable {
+			continue
+		}
+		// A listing that goes on from within a group would leave out the rest of that.
+		reached := slices.MinFunc(behind, func(a, b shardCursor) int { return cmp.Compare(a.reached, b.reached) }).reached
+		if reached > after && query.Past(reached) == reached {
+			return slices.DeleteFunc(page, func(c *candidate) bool { return c.end > reached }), cmp.Or(query.Group(reached), reached), nil
+		}
 	}
-	return page, nil
+	return page, "", nil
 }
 
 // likelyShare is two standard deviations more than a shard's mean share of a page, and one name
@@ -81,9 +92,12 @@ func (m *pageMerge) bound() []byte {
 	return []byte(m.through)
 }
 
-func (m *pageMerge) add(shard uint32, answer *catalog.Answer) {
+func (m *pageMerge) add(shard uint32, query *catalog.List, answer *catalog.Answer) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if found := len(answer.Listed) + len(answer.Groups) + len(answer.LiveGroups); answer.More && found < int(query.Limit) {
+		m.passed += query.Visits() - found
+	}
 	for _, l := range answer.Listed {
 		m.byEnd[l.Name] = &candidate{name: l.Name, end: l.Name, live: l.Info != nil, info: l.Info}
 	}

@@ -39,7 +39,7 @@ func (x *exchange) list() error {
 	if err != nil {
 		return err
 	}
-	listed, more, err := x.Files.Browse(x.ctx, files.Listing{
+	listed, next, err := x.Files.BrowsePage(x.ctx, files.Listing{
 		Bucket: bucket, Prefix: x.query.Get("prefix"), Delimiter: x.query.Get("delimiter"), After: x.query.Get("after"),
 		Limit: int(min(limit, files.MaxListed)),
 	})
@@ -49,7 +49,7 @@ func (x *exchange) list() error {
 	if err := httpserver.Reserve(x.r, files.ListedBytes(listed)); err != nil {
 		return err
 	}
-	page := pageJSON{Files: make([]listedJSON, 0, len(listed))}
+	page := pageJSON{Files: make([]listedJSON, 0, len(listed)), Next: next}
 	if x.query.Has("delimiter") {
 		page.Prefixes = []string{}
 	}
@@ -59,9 +59,6 @@ func (x *exchange) list() error {
 			continue
 		}
 		page.Files = append(page.Files, describeListed(item))
-	}
-	if more {
-		page.Next = listed[len(listed)-1].Key
 	}
 	return x.answerJSON(http.StatusOK, page)
 }

@@ -21,7 +21,7 @@ type page struct {
 	CommonPrefixes []struct{ Prefix string }
 
 	limit int
-	// files leaves out the groups. last is the last of either, if there are more.
+	// files leaves out the groups. last is where the next page begins after, if there is one.
 	files []files.Listed
 	last  files.Listed
 }
@@ -39,7 +39,7 @@ func foreignToXML(c rune) bool {
 	return c < ' ' && c != '\t' && c != '\n' && c != '\r' || c == 0xFFFE || c == 0xFFFF
 }
 
-func (x *exchange) browse(limitParameter, after string, browse func(files.Listing) ([]files.Listed, bool, error)) (*page, error) {
+func (x *exchange) browse(limitParameter, after string, browse func(files.Listing) (listed []files.Listed, last files.Listed, _ error)) (*page, error) {
 	limit, err := x.number(limitParameter, maxPage)
 	if err != nil {
 		return nil, err
@@ -52,22 +52,27 @@ func (x *exchange) browse(limitParameter, after string, browse func(files.Listin
 	if p.Prefix, p.Delimiter = p.encode(l.Prefix), p.encode(l.Delimiter); limit == 0 {
 		return p, cmp.Or(x.caller.Reach(l.Bucket+"/"+l.Prefix), x.Buckets.FindUnlessCutOff(x.ctx, x.bucket))
 	}
-	listed, more, err := browse(l)
+	listed, last, err := browse(l)
 	err = cmp.Or(err, httpserver.Reserve(x.r, files.ListedBytes(listed)))
 	for _, item := range listed {
-		if p.EncodingType == "" && strings.ContainsFunc(item.Key, foreignToXML) {
-			return nil, invalidArgument("XML cannot carry the key %q: ask for encoding-type=url", item.Key)
-		}
+		err = cmp.Or(err, p.checkCarries(item.Key))
 		if item.Info == nil {
 			p.CommonPrefixes = append(p.CommonPrefixes, struct{ Prefix string }{p.encode(item.Key)})
 		} else {
 			p.files = append(p.files, item)
 		}
 	}
-	if p.IsTruncated = more; more {
-		p.last = listed[len(listed)-1]
+	if p.IsTruncated, p.last = last.Key != "", last; !x.query.Has("list-type") { // A token carries any key.
+		err = cmp.Or(err, p.checkCarries(last.Key))
 	}
 	return p, err
+}
+
+func (p *page) checkCarries(key string) error {
+	if p.EncodingType == "" && strings.ContainsFunc(key, foreignToXML) {
+		return invalidArgument("XML cannot carry the key %q: ask for encoding-type=url", key)
+	}
+	return nil
 }
 
 type listedObject struct {
@@ -85,7 +90,10 @@ type objectPage struct {
 }
 
 func (x *exchange) listObjects(after string, shown *owner) (objectPage, error) {
-	p, err := x.browse("max-keys", after, func(l files.Listing) ([]files.Listed, bool, error) { return x.Files.Browse(x.ctx, l) })
+	p, err := x.browse("max-keys", after, func(l files.Listing) ([]files.Listed, files.Listed, error) {
+		listed, next, err := x.Files.BrowsePage(x.ctx, l)
+		return listed, files.Listed{Key: next}, err
+	})
 	if err != nil {
 		return objectPage{}, err
 	}
@@ -169,8 +177,12 @@ func (x *exchange) listUploads() error {
 		Initiator, Owner                       *owner
 	}
 	marker, idMarker := x.query.Get("key-marker"), x.query.Get("upload-id-marker")
-	p, err := x.browse("max-uploads", marker, func(l files.Listing) ([]files.Listed, bool, error) {
-		return x.Files.BrowseUploads(x.ctx, l, idMarker)
+	p, err := x.browse("max-uploads", marker, func(l files.Listing) (listed []files.Listed, last files.Listed, _ error) {
+		listed, more, err := x.Files.BrowseUploads(x.ctx, l, idMarker)
+		if more {
+			last = listed[len(listed)-1]
+		}
+		return listed, last, err
 	})
 	if err != nil {
 		return err

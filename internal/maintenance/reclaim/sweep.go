@@ -24,8 +24,11 @@ const (
 // between them, for about as long as a pause between passes.
 func (s *shardGC) sweep(ctx context.Context, pendingGC *catalog.PendingGC) error {
 	s.confirmRules(ctx, pendingGC)
-	one := []*catalog.Command{catalog.SweepCommand()}
-	commands := slices.Repeat(one, min(1+s.sweepsBehind/passesPerExtraSweep, mostSweepsAtOnce))
+	one, least := []*catalog.Command{catalog.SweepCommand()}, 1
+	if pendingGC.MassExpiry {
+		least = catalog.ExpirySweeps
+	}
+	commands := slices.Repeat(one, min(least+s.sweepsBehind/passesPerExtraSweep, mostSweepsAtOnce))
 	for more, end := pendingGC.Sweep, s.Runtime.Elapsed()+passPause; more; {
 		began := s.Runtime.Elapsed()
 		if began > end {

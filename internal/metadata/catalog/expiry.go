@@ -1,6 +1,9 @@
 package catalog
 
-import "fernhill.example/quarry/internal/base/entry"
+import (
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
+)
 
 // coverExpiry is called after every change that may have moved a file's expiry. It keeps
 // the horizon at or after the expiry, and the file's place in the expiry queue at or before it.
@@ -29,6 +32,14 @@ func (t *entryTable) dueExpiries(now int64, limit int) [][]byte {
 // expiriesPerSweep is small because an expired file's entry and name are seldom in
 // memory, and the shard's other commits wait while they are read.
 const expiriesPerSweep = 16
+
+// ExpirySweeps is how many sweeps share a commit in a mass expiry. Even with the longest pauses that makes 1,000 files a second.
+const ExpirySweeps = 8
+
+func (s *state) hasMassExpiry(now int64) bool {
+	const files = ExpirySweeps * expiriesPerSweep
+	return s.summary.Allows(protocol.MassExpiries) && len(s.entries.dueExpiries(now, files)) == files
+}
 
 func (s *Shard) sweepExpiries() {
 	for _, key := range s.entries.dueExpiries(s.summary.Now, s.rules.filesAllowed(expiriesPerSweep)) {

@@ -27,7 +27,7 @@ func (v *View) pendingGC(page *Page) *Answer {
 	leases := v.leases.all()
 	pendingGC := &PendingGC{Sweep: v.sweepDue(v.now), RulesRevision: v.rules.current().GetRevision(), AwaitedCode: v.repacks.awaitedCode()}
 	if v.summary.Allows(protocol.Safeguards) && len(v.entries.dueExpiries(v.now, 1)) > 0 {
-		pendingGC.ConfirmRulesAsOf = v.now
+		pendingGC.ConfirmRulesAsOf, pendingGC.MassExpiry = v.now, v.hasMassExpiry(v.now)
 	}
 	for _, lease := range leases {
 		pendingGC.Leases = append(pendingGC.Leases, &Lease{Holder: lease.Holder, RenewedAt: lease.RenewedAt})

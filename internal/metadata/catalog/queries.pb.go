@@ -1938,6 +1938,8 @@ func (x *Listed) GetInfo() *Info {
 type PendingGC struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Sweep bool                   `protobuf:"varint,1,opt,name=sweep,proto3" json:"sweep,omitempty"`
+	// At least ExpirySweeps sweeps would each find expired files. It needs protocol.MassExpiries.
+	MassExpiry bool `protobuf:"varint,1572,opt,name=mass_expiry,json=massExpiry,proto3" json:"mass_expiry,omitempty"`
 	// Without their pins.
 	Leases              []*Lease         `protobuf:"bytes,2,rep,name=leases,proto3" json:"leases,omitempty"`
 	ReleasableHolds     []uint64         `protobuf:"varint,3,rep,packed,name=releasable_holds,json=releasableHolds,proto3" json:"releasable_holds,omitempty"`
@@ -1990,6 +1992,13 @@ func (*PendingGC) Descriptor() ([]byte, []int) {
 func (x *PendingGC) GetSweep() bool {
 	if x != nil {
 		return x.Sweep
+	}
+	return false
+}
+
+func (x *PendingGC) GetMassExpiry() bool {
+	if x != nil {
+		return x.MassExpiry
 	}
 	return false
 }
@@ -2303,9 +2312,11 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
-	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xcc\x03\n" +
+	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xee\x03\n" +
 	"\tPendingGC\x12\x14\n" +
-	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12-\n" +
+	"\x05sweep\x18\x01 \x01(\bR\x05sweep\x12 \n" +
+	"\vmass_expiry\x18\xa4\f \x01(\bR\n" +
+	"massExpiry\x12-\n" +
 	"\x06leases\x18\x02 \x03(\v2\x15.quarry.catalog.LeaseR\x06leases\x12)\n" +
 	"\x10releasable_holds\x18\x03 \x03(\x04R\x0freleasableHolds\x12F\n" +
 	"\x0foutbox_messages\x18\x04 \x03(\v2\x1d.quarry.catalog.OutboxMessageR\x0eoutboxMessages\x121\n" +

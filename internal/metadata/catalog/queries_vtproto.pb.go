@@ -785,6 +785,7 @@ func (m *PendingGC) CloneVT() *PendingGC {
 	}
 	r := new(PendingGC)
 	r.Sweep = m.Sweep
+	r.MassExpiry = m.MassExpiry
 	r.AwaitedCode = m.AwaitedCode
 	r.RulesRevision = m.RulesRevision
 	r.LastHold = m.LastHold
@@ -2373,6 +2374,9 @@ func (this *PendingGC) EqualVT(that *PendingGC) bool {
 		return false
 	}
 	if this.ConfirmRulesAsOf != that.ConfirmRulesAsOf {
+		return false
+	}
+	if this.MassExpiry != that.MassExpiry {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4616,6 +4620,18 @@ func (m *PendingGC) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MassExpiry {
+		i--
+		if m.MassExpiry {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x62
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ConfirmRulesAsOf != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmRulesAsOf))
 		i--
@@ -5761,6 +5777,9 @@ func (m *PendingGC) SizeVT() (n int) {
 	}
 	if m.ConfirmRulesAsOf != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmRulesAsOf))
+	}
+	if m.MassExpiry {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10901,6 +10920,26 @@ func (m *PendingGC) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1572:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MassExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MassExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16195,6 +16234,26 @@ func (m *PendingGC) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1572:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MassExpiry", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MassExpiry = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
