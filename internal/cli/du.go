@@ -27,8 +27,8 @@ func (a *app) duCommand() *cobra.Command {
 	var depth int
 	var exact bool
 	cmd := &cobra.Command{
-		Use:               "du [BUCKET[/PREFIX]]",
-		Short:             "Count the files below a prefix, and their bytes",
+		Use:   "du [BUCKET[/PREFIX]]",
+		Short: "Count the files below a prefix, and their bytes",
 		Long: `Count the files below a prefix, and their bytes. For a whole bucket of over 10,000 files, an admin gets
 the figures of "quarry bucket usage" at once. Those may be a few seconds old, and count a file with several names once.`,
 		Args:              cobra.MaximumNArgs(1),
