@@ -5,7 +5,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"runtime/metrics"
 	"syscall"
 	"time"
 
@@ -78,9 +77,8 @@ func paceThreads(ctx context.Context, rt task.Runtime) {
 		return
 	}
 	count := threadCount{threads: runtime.GOMAXPROCS(0), most: runtime.GOMAXPROCS(0)}
-	waits := []metrics.Sample{{Name: "/sched/latencies:seconds"}}
-	for last := readEffort(rt, waits); task.Sleep(ctx, rt, count.pause(rt)); {
-		next := readEffort(rt, waits)
+	for last := readEffort(rt); task.Sleep(ctx, rt, count.pause(rt)); {
+		next := readEffort(rt)
 		threads := count.sample(float64(next.cpu-last.cpu)/float64(next.at-last.at), 10*(next.longWaits-last.longWaits) > next.waits-last.waits)
 		runtime.GOMAXPROCS(threads) // It returns at once if that is no change.
 		last = next
@@ -94,16 +92,10 @@ type effort struct {
 	waits, longWaits uint64
 }
 
-func readEffort(rt task.Runtime, waits []metrics.Sample) effort {
+func readEffort(rt task.Runtime) effort {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
 	e := effort{at: rt.Elapsed(), cpu: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
-	metrics.Read(waits)
-	histogram := waits[0].Value.Float64Histogram()
-	for i, count := range histogram.Counts {
-		if e.waits += count; histogram.Buckets[i] >= crowdedWait.Seconds() {
-			e.longWaits += count
-		}
-	}
+	e.waits, e.longWaits = task.ThreadWaitsOver(crowdedWait)
 	return e
 }

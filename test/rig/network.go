@@ -1,5 +1,7 @@
 package rig
 
+import "time"
+
 // Cut drops all that one node sends to another. The way back stays open.
 func (c *Cluster) Cut(from, to string) { c.network.Cut(from, to) }
 
@@ -11,5 +13,14 @@ func (c *Cluster) Isolate(name string) {
 	for other := range c.Processes {
 		c.Cut(name, other)
 		c.Cut(other, name)
+	}
+}
+
+// DelayFrom holds back all that a node sends to the others.
+func (c *Cluster) DelayFrom(name string, extra time.Duration) {
+	for other := range c.Processes {
+		if other != name {
+			c.network.Delay(name, other, extra)
+		}
 	}
 }

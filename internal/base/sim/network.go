@@ -62,6 +62,8 @@ type host struct {
 type link struct {
 	cut         bool
 	lastArrival time.Duration
+	// extraDelay comes on top of the network's.
+	extraDelay time.Duration
 }
 
 // NewNetwork returns a calm network.
@@ -88,6 +90,11 @@ func (n *Network) From(p *Process, address string) rpc.Network {
 
 // Cut drops all that one address sends to another. The way back stays open.
 func (n *Network) Cut(from, to string) { n.host(from).linkTo(n.host(to)).cut = true }
+
+// Delay makes the way from one address to another take so much longer.
+func (n *Network) Delay(from, to string, extra time.Duration) {
+	n.host(from).linkTo(n.host(to)).extraDelay = extra
+}
 
 // Reconnect undoes one Cut.
 func (n *Network) Reconnect(from, to string) { n.host(from).linkTo(n.host(to)).cut = false }
@@ -163,7 +170,7 @@ func (n *Network) carry(l *link, arrive func()) bool {
 	if l.cut || w.Chance(n.Conditions.Loss) {
 		return false
 	}
-	delay := w.Between(n.Conditions.ShortestDelay, n.Conditions.LongestDelay)
+	delay := l.extraDelay + w.Between(n.Conditions.ShortestDelay, n.Conditions.LongestDelay)
 	if w.Chance(n.Conditions.Stragglers) {
 		delay += w.Between(0, n.Conditions.StragglerDelay)
 	} else {

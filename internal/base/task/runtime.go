@@ -8,6 +8,7 @@ package task
 import (
 	"context"
 	"math/rand/v2"
+	"runtime/metrics"
 	"time"
 )
 
@@ -31,7 +32,12 @@ type Runtime interface {
 	Wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration) bool
 	// WithTimeout is context.WithTimeout on this runtime's clock.
 	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
+	// ThreadWaits counts a sample of the times so far that a goroutine could run, and those of them at which it waited for LongThreadWait.
+	ThreadWaits() (all, long uint64)
 }
+
+// LongThreadWait is more than a goroutine waits for a thread in a process that has CPU to spare.
+const LongThreadWait = time.Millisecond
 
 // System is the Runtime of a real process.
 func System() Runtime { return &system{started: time.Now()} }
@@ -76,4 +82,19 @@ func (*system) Wait(ctx context.Context, ready <-chan struct{}, timeout time.Dur
 
 func (*system) WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc) {
 	return context.WithTimeout(ctx, timeout)
+}
+
+func (*system) ThreadWaits() (all, long uint64) { return ThreadWaitsOver(LongThreadWait) }
+
+// ThreadWaitsOver is ThreadWaits of this process, for another length.
+func ThreadWaitsOver(length time.Duration) (all, long uint64) {
+	sample := [1]metrics.Sample{{Name: "/sched/latencies:seconds"}}
+	metrics.Read(sample[:])
+	histogram := sample[0].Value.Float64Histogram()
+	for i, count := range histogram.Counts {
+		if all += count; histogram.Buckets[i] >= length.Seconds() {
+			long += count
+		}
+	}
+	return all, long
 }

@@ -15,15 +15,18 @@ import (
 //
 // No node decides that for the others. All replicas see the same logs grow, and each leader hands its shards to
 // whichever replica leads most. A leader that cannot keep up says that it is crowded, and all shards go back to their first replicas.
+// That is only for its own want of CPU, or its own link. A slow follower or witness would have more rounds to sync, and be slower still.
 const (
 	// A cell is busy once its logs have grown by busyEntries a second for busyChecks in a row, and for staysBusy after that.
 	// A replica that was briefly cut off gets all that it missed at once, which can fall into two checks.
 	busyEntries, busyChecks = 200, 3
 	staysBusy               = 10 * time.Minute
 	// A call is late after lateCall, or lateWrites times what the log takes for a write. A leader is
-	// crowded if one call in crowdedOdds was late for crowdedChecks in a row, be it for its CPU or its link.
+	// crowded if it is strained, and one call in crowdedOdds was late, for crowdedChecks in a row.
 	lateCall, lateWrites       = 20 * time.Millisecond, 4
 	crowdedOdds, crowdedChecks = 4, 3
+	// It is strained if it lacks CPU, or no peer answers within longTrip.
+	longTrip = lateCall / 4
 )
 
 // gathering is what a node knows of its cell's load. Only note is called concurrently.
@@ -66,10 +69,10 @@ func (g *gathering) isBusy(entries uint64, now time.Duration) bool {
 }
 
 // fallsBehind judges the calls since the last check.
-func (g *gathering) fallsBehind(logTime time.Duration) bool {
+func (g *gathering) fallsBehind(logTime time.Duration, strained bool) bool {
 	calls, late := g.calls.Swap(0), g.late.Swap(0)
 	g.bound.Store(int64(max(lateCall, lateWrites*logTime)))
-	if g.lateRow++; late < crowdedOdds || late*crowdedOdds < calls {
+	if g.lateRow++; !strained || late < crowdedOdds || late*crowdedOdds < calls {
 		g.lateRow = 0
 	}
 	return g.lateRow >= crowdedChecks
@@ -89,7 +92,10 @@ func (s *Server) checkGathering(statuses []raftgroup.GroupStatus) {
 		entries = 0
 	}
 	busy := g.isBusy(entries, now)
-	if g.fallsBehind(s.host.LogTime()) && busy && 2*leads > len(statuses) {
+	strained := s.host.LacksCPU() || s.host.QuickestTrip() > longTrip
+	// Its own view of the load may be missing, as a node that falls behind has none.
+	gathers := slices.ContainsFunc(statuses, func(status raftgroup.GroupStatus) bool { return status.Gathers })
+	if g.fallsBehind(s.host.LogTime(), strained) && gathers && 2*leads > len(statuses) {
 		s.host.Crowd()
 	}
 	s.host.SetBusy(busy && s.fillsItsCell(statuses))

@@ -135,3 +135,51 @@ func TestShardsSpreadWhileOneLeaderCannotKeepUp(t *testing.T) {
 		c.Until("one leader again", 20*time.Second, func() bool { return soleLeader(c) != "" })
 	})
 }
+
+// Spread leaders would give that disk more rounds to sync.
+func TestShardsStayGatheredWhileASlowFollowerIsNeeded(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, threeShards, func(c *rig.Cluster) {
+		leader := gather(c)
+		followers := slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == leader })
+		c.Processes[followers[0]].Kill()
+		slowDown(c, followers[1], 25*time.Millisecond)
+		defer keepAppending(c, time.Millisecond)()
+		for range 8 {
+			c.Sleep(time.Second)
+			c.Check(soleLeader(c) == leader, "the leaders are %v", shardLeaders(c))
+		}
+	})
+}
+
+// A leader that lacks CPU seems to have a slower disk than its followers, whichever node it is.
+func TestTheLeadDoesNotGoToAndFroBetweenNodesThatLackCPU(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 9}, func(c *rig.Cluster) {
+		gather(c)
+		for _, name := range allMetas {
+			c.Processes[name].SetStepCost(400 * time.Microsecond)
+		}
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		c.Runtime.Go(func() {
+			for i := uint32(0); task.Sleep(ctx, c.Runtime, task.Jitter(c.Runtime, 5*time.Millisecond)); i++ {
+				c.Runtime.Go(func() { c.Must(c.Append(c.NameIn(i%9+1), []byte{1})) })
+			}
+		})
+		c.Sleep(8 * time.Second)
+		for range 10 {
+			c.Check(len(shardLeaders(c)) > 1, "the leaders are %v", shardLeaders(c))
+			c.Sleep(time.Second)
+		}
+	})
+}
+
+func TestShardsLeaveASoleLeaderBehindASlowLink(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, oneCell, func(c *rig.Cluster) {
+		c.DelayFrom(gather(c), 30*time.Millisecond)
+		defer keepAppending(c, time.Millisecond)()
+		c.Until("spread leaders", 10*time.Second, func() bool { c.Sleep(time.Second); return len(shardLeaders(c)) >= 4 })
+	})
+}

@@ -20,7 +20,10 @@ func (h *Host) CoolsDown() bool { return h.coolsDown.Load() }
 // judgeOwnPace reports whether a leader should hand over, and begins the host's cooldown if one is due.
 func (g *group) judgeOwnPace() (handsOver bool) {
 	h, l := g.host, g.lead
-	slowerDisk, stutters := g.hasSlowerDisk(), g.stutters()
+	slowerDisk, stutters := g.hasSlowerDisk() && !h.awaitsRelief(), g.stutters()
+	if slowerDisk && h.LacksCPU() { // Its writes wait for threads. So might those of any successor, which would hand the lead back.
+		slowerDisk, stutters = false, true
+	}
 	if !slowerDisk && !stutters {
 		l.soundTick = g.ticks
 	}

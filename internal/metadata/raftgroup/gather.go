@@ -19,6 +19,8 @@ type gathering struct {
 	// crowded is the cooldown, as of the last tick.
 	busy, crowded atomic.Bool
 	cooldown      health.Cooldown
+	// Until relievedAtTick, its measures may still be those of a crowded leader, as its groups take a while to leave.
+	relievedAtTick atomic.Int64
 }
 
 // SetBusy says whether the groups would gain by having one leader.
@@ -45,7 +47,10 @@ func (h *Host) Crowd() {
 		h.config.Logger.Info("one leader cannot keep up, so the shards are spread", "for", lasts)
 	}
 	g.crowded.Store(true)
+	g.relievedAtTick.Store(h.ticks.Load() + int64(stallWindow/tickInterval))
 }
+
+func (h *Host) awaitsRelief() bool { return h.ticks.Load() < h.gathering.relievedAtTick.Load() }
 
 // blameTheLoad is for a sole leader that stutters as its predecessor did. More likely than two sick machines is
 // one load that is too much for either. If it goes on stuttering with its own share of the groups, it is demoted then.

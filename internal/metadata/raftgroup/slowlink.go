@@ -19,6 +19,20 @@ func (c *clocks) measureTrip(p *peerClock, e *Envelope, monotonic time.Duration)
 	}
 }
 
+// QuickestTrip returns the shortest recent round trip to any peer, or zero. If even that is long, so is this node's own link.
+func (h *Host) QuickestTrip() (trip time.Duration) {
+	c := h.clocks
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := c.rt.Elapsed() + c.stoodStill
+	for _, p := range c.peers {
+		if own := time.Duration(-p.trip.offsetNanos); p.trip.known && now-p.trip.heardAt <= clockMemory && (trip == 0 || own < trip) {
+			trip = max(own, 1)
+		}
+	}
+	return trip
+}
+
 // allowForDelays returns how late it may have been when a request came that a quorum has confirmed since. The right
 // clock may be any with which a majority could agree, if each is ahead of its reading by up to a round trip. It needs the mutex.
 func (c *clocks) allowForDelays(voters []uint64, own, reached int64, elapsed time.Duration) int64 {

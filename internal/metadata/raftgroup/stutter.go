@@ -26,6 +26,9 @@ const (
 	// What a host tells of its loss fades by one part in lossFade at each tick. So it does not seem sound between two stalls.
 	lossFade = 64
 
+	// A host lacks CPU if one wait for a thread in starvedOdds was long in the last second.
+	starvedOdds = 10
+
 	ticksPerSecond = int64(time.Second / tickInterval)
 )
 
@@ -36,6 +39,9 @@ type stalls struct {
 	watching           atomic.Bool
 	// lost is the time lost within the stallWindow, and told is the most of that lately.
 	lost, told atomic.Int64
+	// lacksCPU goes by the waits for a thread since these counts.
+	lacksCPU         atomic.Bool
+	waits, longWaits uint64
 
 	mu     sync.Mutex
 	recent []stall
@@ -47,10 +53,16 @@ type stall struct{ endedAt, lasted time.Duration }
 func (h *Host) tickStalls() {
 	s, now := &h.stalls, h.rt.Elapsed()
 	if h.ticks.Load()%ticksPerSecond == 0 {
+		waits, longWaits := h.rt.ThreadWaits()
+		s.lacksCPU.Store((longWaits-s.longWaits)*starvedOdds > waits-s.waits)
+		s.waits, s.longWaits = waits, longWaits
 		s.lastWrites.Store(s.writes.Swap(0))
 		if busy := s.lastWrites.Load() >= watchedWrites; !s.watching.Swap(busy) && busy {
 			h.spawn(h.watchForStalls)
 		}
+	}
+	if h.awaitsRelief() && h.LacksCPU() {
+		s.forget()
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -63,6 +75,9 @@ func (h *Host) tickStalls() {
 	s.lost.Store(int64(all - longest))
 	s.told.Store(max(int64(all-longest), told-(told+lossFade-1)/lossFade))
 }
+
+// LacksCPU reports whether the host's goroutines have had to wait for threads in the last second.
+func (h *Host) LacksCPU() bool { return h.stalls.lacksCPU.Load() }
 
 func (h *Host) watchForStalls(ctx context.Context) {
 	s := &h.stalls
