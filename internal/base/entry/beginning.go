@@ -37,6 +37,9 @@ func isText(data []byte) bool {
 	if len(data) < BeginningBytes/2 && !bytes.HasSuffix(data[1:], []byte("\n")) {
 		return false
 	}
+	for len(data) > 0 && data[0] >= ' ' && data[0] <= '~' { // That is all of most lines, and needs no tables.
+		data = data[1:]
+	}
 	odd := bytes.IndexFunc(data, func(c rune) bool { return c == utf8.RuneError || unicode.IsControl(c) && !unicode.IsSpace(c) })
 	return odd < 0 || !utf8.FullRune(data[odd:])
 }

@@ -102,7 +102,13 @@ func (r *Reader) nextWindow(data []byte) (_ []byte, parts []chunks.Part, err err
 				continue
 			}
 		}
-		x := r.extents[0].Clip(r.offset, to)
+		x := r.extents[0]
+		if x.Offset < r.offset || x.End() > to {
+			x = x.Clip(r.offset, to)
+		}
+		if parts == nil {
+			parts = make([]chunks.Part, 0, len(r.extents))
+		}
 		clear(data[r.offset-from : x.Offset-from])
 		parts = append(parts, chunks.Part{Extent: x, Into: data[x.Offset-from : x.End()-from]})
 		if r.offset = x.End(); r.offset == r.extents[0].End() {

@@ -34,7 +34,10 @@ var decidingHeaders = []string{
 // decodeBatch finds the appends in a body, and refuses those that the caller may not
 // make. Their data stays where it is.
 func decodeBatch(body []byte, caller *keyring.Key) (appends []files.Append, err error) {
-	for d := (batchDecoder{body, caller}); len(d.rest) > 0; {
+	const usualAppendBytes, usualLinesBytes = 1 << 10, 96
+	d, expected := batchDecoder{rest: body, caller: caller}, min(len(body)/usualAppendBytes+1, files.MaxBatchAppends)
+	d.lines.Grow(expected * usualLinesBytes)
+	for appends = slices.Grow(appends, expected+expected/4); len(d.rest) > 0; {
 		if len(appends) == files.MaxBatchAppends {
 			return nil, fmt.Errorf("%w: a batch has at most %d appends", files.ErrTooLarge, files.MaxBatchAppends)
 		}
@@ -51,6 +54,8 @@ func decodeBatch(body []byte, caller *keyring.Key) (appends []files.Append, err 
 type batchDecoder struct {
 	rest   []byte
 	caller *keyring.Key
+	// lines has those that have been read, so that they share an allocation.
+	lines strings.Builder
 }
 
 func (d *batchDecoder) append() (a files.Append, err error) {
@@ -123,7 +128,8 @@ func (d *batchDecoder) line() (string, error) {
 	if end < 0 {
 		return "", invalid("a line does not end before the body does, or within %d bytes", maxLineBytes)
 	}
-	line := string(bytes.TrimSuffix(d.rest[:end], []byte("\r")))
+	start := d.lines.Len()
+	d.lines.Write(bytes.TrimSuffix(d.rest[:end], []byte("\r")))
 	d.rest = d.rest[end+1:]
-	return line, nil
+	return d.lines.String()[start:], nil
 }
