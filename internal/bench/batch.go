@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -65,7 +67,8 @@ func (s *session) appendInOneRequest(ctx context.Context, logs []*archivedLog, g
 		sequence := log.Issue()
 		text = log.Record(text[:0], sequence)
 		records[i] = batchedRecord{log: log, sequence: sequence, length: len(text), fate: ledger.Refused}
-		*body = fmt.Appendf(*body, "%s %d\nIdempotency-Key: %s\n", nameOf(log), len(text), idempotencyKey())
+		*body = strconv.AppendInt(append(append(*body, nameOf(log)...), ' '), int64(len(text)), 10)
+		*body = append(strconv.AppendUint(append(*body, "\nIdempotency-Key: "...), rand.Uint64(), 16), '\n')
 		for _, header := range log.headers {
 			*body = append(append(*body, header...), '\n')
 		}
@@ -88,18 +91,10 @@ func (s *session) appendInOneRequest(ctx context.Context, logs []*archivedLog, g
 	return true, failure
 }
 
-type batchAnswer struct {
-	Results []struct {
-		Status  int
-		Offset  int64
-		Message string
-	}
-}
-
 // attemptBatch sends a batch once, and fails unless all its records are acknowledged.
 func (s *session) attemptBatch(body []byte, goesWith string, records []batchedRecord) error {
 	var answer batchAnswer
-	_, err := s.do(&wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body, GoesWith: goesWith}, decodeInto(&answer))
+	_, err := s.do(&wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body, GoesWith: goesWith}, answer.read)
 	if err == nil && len(answer.Results) != len(records) {
 		err = fmt.Errorf("%w: %d results for a batch of %d", ledger.ErrWrong, len(answer.Results), len(records))
 	}
@@ -120,7 +115,7 @@ func (s *session) attemptBatch(body []byte, goesWith string, records []batchedRe
 			r.fate = ledger.Unknown
 			fallthrough
 		case result.Status == http.StatusTooManyRequests:
-			err = cmp.Or(err, error(&wire.StatusError{Request: "batched append to " + r.log.path, Status: result.Status, Message: result.Message}))
+			err = cmp.Or(err, error(&wire.StatusError{Request: "batched append to " + r.log.path, Status: int(result.Status), Message: result.Message}))
 		default:
 			err = fmt.Errorf("%w: batched append to %s: status %d %s", ledger.ErrWrong, r.log.path, result.Status, result.Message)
 		}
@@ -158,7 +153,7 @@ func (s *session) fill(ctx context.Context, files int, begin func(number int) *a
 func (s *session) mustBatch(ctx context.Context, body []byte) error {
 	_, err := s.retry(ctx, &wire.Request{Method: http.MethodPost, Path: "/v1/appends", Body: body}, func(from io.Reader) error {
 		var answer batchAnswer
-		err := decodeInto(&answer)(from)
+		err := answer.read(from)
 		for _, result := range answer.Results {
 			if result.Status != http.StatusOK {
 				return fmt.Errorf("a batched append got status %d: %s", result.Status, result.Message)

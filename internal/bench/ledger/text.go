@@ -4,6 +4,7 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"strconv"
@@ -92,10 +93,19 @@ func (l *Ledger) Record(out []byte, sequence uint32) []byte {
 }
 
 func appendHex(out []byte, value uint64, digits int) []byte {
-	for shift := 4 * (digits - 1); shift >= 0; shift -= 4 {
-		out = append(out, "0123456789abcdef"[value>>shift&15])
-	}
-	return out
+	var text [16]byte
+	binary.BigEndian.PutUint64(text[:], hexOf(value>>32))
+	binary.BigEndian.PutUint64(text[8:], hexOf(value&math.MaxUint32))
+	return append(out, text[len(text)-digits:]...)
+}
+
+// hexOf spreads 32 bits over eight digits at once. Six more carry out of those from ten on, which are letters.
+func hexOf(x uint64) uint64 {
+	const ones = 0x0101010101010101
+	x = (x | x<<16) & 0x0000ffff0000ffff
+	x = (x | x<<8) & 0x00ff00ff00ff00ff
+	x = (x | x<<4) & (15 * ones)
+	return x + '0'*ones + (x+6*ones)>>4&ones*('a'-'0'-10)
 }
 
 // mix is a bijection that spreads each bit of its input over all of its output.
