@@ -119,14 +119,14 @@ func paceAt(load float64, writeTime time.Duration) time.Duration {
 
 func shareOfWay(load, from, to float64) float64 { return min(max((load-from)/(to-from), 0), 1) }
 
-// A shipper's request touches several shards, so a round of its own costs the cluster more CPU than its bytes do. And
-// shippers gather records for a second before they send, so a few more milliseconds are nothing to them.
+// A wide request, which is a shipper's or a client's long batch, touches several shards. So a round of its own costs the
+// cluster more CPU than its bytes do. And its sender has gathered records before, so a few more milliseconds are nothing to it.
 const (
-	// Between these two rates, in steps a second, the pace rises from nothing to ingestPace. A request takes one or two steps.
-	lightIngest, heavyIngest = 100, 300
-	ingestPace               = 4 * time.Millisecond
+	// Between these two rates, in steps a second, the pace rises from nothing to widePace. A request takes one or two steps.
+	lightWideLoad, heavyWideLoad = 100, 300
+	widePace                     = 4 * time.Millisecond
 )
 
-func ingestPaceAt(load float64, _ time.Duration) time.Duration {
-	return time.Duration(shareOfWay(load, lightIngest, heavyIngest) * float64(ingestPace))
+func widePaceAt(load float64, _ time.Duration) time.Duration {
+	return time.Duration(shareOfWay(load, lightWideLoad, heavyWideLoad) * float64(widePace))
 }

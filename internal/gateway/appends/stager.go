@@ -76,13 +76,13 @@ type Plan struct {
 
 // Stager group-commits small writes.
 type Stager struct {
-	rt                      task.Runtime
-	meta                    *meta.Client
-	admission               *flow.Shedder
-	small, medium, ingested queue
-	notes                   noteQueue
-	presses                 *presses
-	noteWrites              func(now time.Duration, count int)
+	rt                  task.Runtime
+	meta                *meta.Client
+	admission           *flow.Shedder
+	small, medium, wide queue
+	notes               noteQueue
+	presses             *presses
+	noteWrites          func(now time.Duration, count int)
 }
 
 // queue gathers one kind of request into batches. A nil request only makes sure that a batch comes.
@@ -96,7 +96,7 @@ func NewStager(rt task.Runtime, metadata *meta.Client, data *chunks.Client, admi
 	s := &Stager{rt: rt, meta: metadata, admission: admission, noteWrites: noteWrites, presses: newPresses(rt)}
 	s.open(&s.small, data, smallLimits, paceAt)
 	s.open(&s.medium, data, mediumLimits, func(float64, time.Duration) time.Duration { return 0 })
-	s.open(&s.ingested, data, mediumLimits, ingestPaceAt)
+	s.open(&s.wide, data, mediumLimits, widePaceAt)
 	return s
 }
 
@@ -117,11 +117,13 @@ func (s *Stager) open(q *queue, data *chunks.Client, limits task.BatchLimits, pa
 // slab, and those for one shard share a log entry, in order. It returns when all are answered.
 func (s *Stager) Commit(key flow.Key, writes ...Write) {
 	r := newRequest(writes)
-	// A medium write's bytes are bounded by its memory.
-	if r.bytes > SmallBytes {
-		s.serve(r, &s.medium, key, CommandWeight*r.commandBytes)
-	} else {
+	switch {
+	case r.bytes <= SmallBytes:
 		s.serve(r, &s.small, key, CommandWeight*r.commandBytes+r.bytes)
+	case len(writes) == 1: // The bytes of these two kinds are bounded by their memory.
+		s.serve(r, &s.medium, key, CommandWeight*r.commandBytes)
+	default:
+		s.serve(r, &s.wide, key, CommandWeight*r.commandBytes)
 	}
 }
 
@@ -129,7 +131,7 @@ func (s *Stager) Commit(key flow.Key, writes ...Write) {
 func (s *Stager) CommitIngested(key flow.Key, gate Gate, writes ...Write) {
 	r := newRequest(writes)
 	r.gate, r.ingested = gate, true
-	s.serve(r, &s.ingested, key, CommandWeight*r.commandBytes)
+	s.serve(r, &s.wide, key, CommandWeight*r.commandBytes)
 }
 
 func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
