@@ -15,7 +15,7 @@ type BriefMutex struct {
 	waiters atomic.Int32
 }
 
-// Lock spins for a few microseconds before it sleeps. The simulation does neither, as its tasks yield only when they wait.
+// Lock spins for some microseconds before it sleeps. The simulation does neither, as its tasks yield only when they wait.
 //
 // A crowd must not take the cores from a holder that was preempted. So it does not spin, and the larger it is, the longer it sleeps.
 func (m *BriefMutex) Lock() {
@@ -37,9 +37,10 @@ func (m *BriefMutex) Lock() {
 
 func (m *BriefMutex) try() bool { return !m.held.Load() && m.held.CompareAndSwap(false, true) }
 
-// spin counts its looks too, because a test's clock may stand still.
+// spin outlasts a few holders that each miss the caches, since the shortest sleep of a node takes a millisecond.
+// It counts its looks too, because a test's clock may stand still.
 func (m *BriefMutex) spin() bool {
-	const mostLooks, longest = 200, 5 * time.Microsecond
+	const mostLooks, longest = 1000, 30 * time.Microsecond
 	for looks, began := 0, time.Now(); looks < mostLooks && time.Since(began) < longest; looks++ {
 		if m.try() {
 			return true

@@ -3,9 +3,9 @@ package httpserver
 import (
 	"cmp"
 	"errors"
-	"math"
 	"os"
 	"runtime"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -43,38 +43,14 @@ type loop struct {
 	// begun counts the requests between Begin and End.
 	begun atomic.Int32
 
+	// Whoever waits for mu for more than a moment loses a millisecond, and the poller takes it for each request. So its holder
+	// touches no session, takes no other lock, and starts no goroutine (journal/the-gateway-per-append.md).
 	mu task.BriefMutex
 	// Workers end requests before they read new ones. So in a gateway that is behind, the backlog stays in the
 	// sockets, and the few requests in progress stay in the processors' caches (journal/the-event-loop.md).
 	// There the keys take turns, each connection under that of its last request.
-	ending  queue
-	arrived flow.Turns[*session]
-	workers int
-	// hadBacklog is set if the handler was last told of one.
-	hadBacklog bool
-}
-
-// queue has sessions that can go on, in the order in which they could.
-type queue struct {
-	first, last *session
-	length      int
-}
-
-func (q *queue) push(s *session) {
-	if q.length++; q.first == nil {
-		q.first = s
-	} else {
-		q.last.behind = s
-	}
-	q.last = s
-}
-
-// fill moves sessions into a turn, while that has room.
-func (q *queue) fill(turn []*session) []*session {
-	for s := q.first; s != nil && len(turn) < turnSessions; s = q.first {
-		turn, q.first, s.behind, q.length = append(turn, s), s.behind, nil, q.length-1
-	}
-	return turn
+	ending, arrived flow.Turns[*session]
+	workers         int
 }
 
 func startLoop(handler AsyncHandler) (l *loop, err error) {
@@ -87,67 +63,74 @@ func startLoop(handler AsyncHandler) (l *loop, err error) {
 
 func (l *loop) addArrived(s *session) {
 	s.queuedAt = l.clock.Elapsed()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.arrived.Push(s.conn.key, s, 1)
-	l.recruit()
+	l.add(&l.arrived, s.conn.key, s)
 }
 
-func (l *loop) addEnding(s *session) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.ending.push(s)
-	l.recruit()
-}
+func (l *loop) addEnding(s *session) { l.add(&l.ending, flow.NoKey, s) }
 
-// recruit starts a further worker only for a whole turn's work, as a thread that is woken for less costs more than it does.
-func (l *loop) recruit() {
-	if l.ending.length+l.arrived.Len() > l.workers*turnSessions && l.workers < runtime.NumCPU() {
+// add starts a further worker only for a whole turn's work, as a thread that is woken for less costs more than it does.
+func (l *loop) add(to *flow.Turns[*session], key flow.Key, s *session) {
+	l.mu.Lock()
+	to.Push(key, s, 1)
+	recruits := l.ending.Len()+l.arrived.Len() > l.workers*turnSessions && l.workers < runtime.NumCPU()
+	if recruits {
 		l.workers++
+	}
+	if l.mu.Unlock(); recruits {
 		l.clock.Go(l.work)
 	}
 }
 
 func (l *loop) work() {
-	var turn [turnSessions]*session
-	for taken := l.take(turn[:0]); len(taken) > 0; taken = l.take(turn[:0]) {
-		for _, s := range taken {
+	var room [turnSessions]*session
+	// The worker that is the last to tell of a backlog also tells of its end.
+	for toldOfBacklog := false; ; {
+		turn, ending, backlog := l.take(room[:0])
+		for _, s := range turn {
 			prefetch.Of(&s.needed).Fetch()
 		}
-		taken[0].needed.Fetch()
-		for i, s := range taken {
-			if i+1 < len(taken) {
-				taken[i+1].needed.Fetch()
-			}
-			s.async.endedAtOnce = false
-			s.run(s.next)
+		if arrived := turn[ending:]; backlog > 0 && len(arrived) > 0 {
+			first := slices.MinFunc(arrived, func(a, b *session) int { return cmp.Compare(a.queuedAt, b.queuedAt) })
+			l.handler.NoteBacklog(backlog, l.clock.Elapsed()-first.queuedAt)
+			toldOfBacklog = true
+		} else if backlog == 0 && toldOfBacklog {
+			l.handler.NoteBacklog(0, 0)
+			toldOfBacklog = false
 		}
-		if len(taken) == turnSessions {
+		if len(turn) == 0 {
+			return
+		}
+		if runTurn(turn); len(turn) == turnSessions {
 			runtime.Gosched() // A worker never waits, and would keep its thread from the batches that it fills.
 		}
 	}
 }
 
-// take fills a worker's turn. If it finds nothing, that worker must end.
-func (l *loop) take(turn []*session) []*session {
+func runTurn(turn []*session) {
+	turn[0].needed.Fetch()
+	for i, s := range turn {
+		if i+1 < len(turn) {
+			turn[i+1].needed.Fetch()
+		}
+		s.async.endedAtOnce = false
+		s.run(s.next)
+	}
+}
+
+// take fills a worker's turn, of which the first so many are to be ended. If it finds nothing, that worker must end.
+func (l *loop) take(turn []*session) (_ []*session, ending, backlog int) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	earliest := time.Duration(math.MaxInt64)
-	for turn = l.ending.fill(turn); len(turn) < turnSessions && l.arrived.Len() > 0; {
-		s := l.arrived.Pop()
-		turn, earliest = append(turn, s), min(earliest, s.queuedAt)
+	for ending = min(l.ending.Len(), turnSessions); len(turn) < ending; {
+		turn = append(turn, l.ending.Pop())
+	}
+	for len(turn) < turnSessions && l.arrived.Len() > 0 {
+		turn = append(turn, l.arrived.Pop())
 	}
 	if len(turn) == 0 {
 		l.workers--
 	}
-	if waiting := l.arrived.Len(); waiting > 0 && earliest != math.MaxInt64 {
-		l.handler.NoteBacklog(waiting, l.clock.Elapsed()-earliest)
-		l.hadBacklog = true
-	} else if waiting == 0 && l.hadBacklog {
-		l.handler.NoteBacklog(0, 0)
-		l.hadBacklog = false
-	}
-	return turn
+	return turn, ending, l.arrived.Len()
 }
 
 // joinLoop lies between two requests, and reports whether the session is in the loop.
