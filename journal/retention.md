@@ -29,6 +29,16 @@ A link is refused although it harms no byte, as nobody could remove its name. Ne
 
 An append's answer is a row of fixed length, which now has 90 bytes and not 82. Without the new number, each answer about a retained file would have been sent whole.
 
+`BenchmarkApply/rounds=1`, without a rule and with a retention on all files, side by side on overloaded cores, three times:
+
+| for each append | without | with |
+|---|--:|--:|
+| CPU, µs | 7.1, 7.2, 9.5 | 7.4, 7.4, 9.8 |
+| allocations | 2.91 | 2.92 |
+| bytes allocated | 629 | 641 |
+
+The bytes are about what the new number takes in a receipt.
+
 ## What Quarry's own programs needed
 
 - **Drafts** lie under their file's prefix on purpose, so a restore of a sparse file would have locked its own draft. A draft's name now protects nothing. No retained file can get there, as it cannot lose its real name.
