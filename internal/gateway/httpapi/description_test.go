@@ -31,7 +31,7 @@ var staysBehind = map[string]string{
 func carriedEntries() []*entry.Entry {
 	fields := []*entry.Field{{Name: "name", Value: "value"}}
 	return []*entry.Entry{{
-		CreatedAt: 1, ModifiedAt: 2, LastNamedAt: 3, TierSetAt: 4, CreatedDoubt: 5, ModifiedDoubt: 6, Tier: entry.Tier_TIER_COLD,
+		CreatedAt: 1, ModifiedAt: 2, LastNamedAt: 3, TierSetAt: 4, CreatedDoubt: 5, ModifiedDoubt: 6, Tier: entry.Tier_TIER_COLD, Retention: 10,
 		Expiry:       &entry.Expiry{Ttl: 7, Anchor: entry.Anchor_ANCHOR_MODIFIED, LeastLife: 8},
 		ExpirySource: entry.ExpirySource_EXPIRY_SOURCE_RULES, RuledAs: "own/a", SlidesAs: "own/b", Ingested: true, TrashAs: "own/c", TrashAsOf: 3,
 		Links: []*entry.Link{{Name: "other/d", Guest: true, Ruling: true}}, RulingPresumed: true,
