@@ -18,6 +18,8 @@ type Reclaiming struct {
 	MovingBytes int64 `json:"moving_bytes"`
 	// Paused says that nothing will happen until [Client.ResumeRepacking].
 	Paused bool `json:"paused"`
+	// WaitsFor names anything else that holds some of the work up, such as "a repacker".
+	WaitsFor string `json:"waits_for,omitempty"`
 }
 
 // Reclaim has all bytes that are deleted, overwritten or expired by now removed from the disks. It returns once the cluster has taken that on.

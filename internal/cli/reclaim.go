@@ -46,7 +46,7 @@ expired, and wait until that is done. The cluster does the same by itself within
 func awaitReclaiming(cmd *cobra.Command, c *client.Client) (client.Reclaiming, error) {
 	spinner := waitProgress(cmd, "rewriting the slabs with deleted bytes")
 	defer spinner.finish()
-	for {
+	for said := ""; ; {
 		began := time.Now()
 		progress, err := c.Reclaiming(cmd.Context())
 		if err != nil || progress.Done {
@@ -54,6 +54,10 @@ func awaitReclaiming(cmd *cobra.Command, c *client.Client) (client.Reclaiming, e
 		} else if progress.Paused {
 			return progress, errors.New(`repacking is paused, so the deleted bytes go only after "quarry repack resume"`)
 		}
+		if progress.WaitsFor != "" && progress.WaitsFor != said {
+			fmt.Fprintf(cmd.ErrOrStderr(), "Waiting for %s.\n", progress.WaitsFor)
+		}
+		said = progress.WaitsFor
 		select {
 		case <-time.After(time.Second + 10*time.Since(began)): // Each look reads all holds.
 		case <-cmd.Context().Done():
@@ -75,6 +79,8 @@ func (a *app) printReclaiming(cmd *cobra.Command, progress client.Reclaiming) er
 		}
 		if progress.Paused && !progress.Done {
 			fmt.Fprintln(w, `Repacking is paused: see "quarry repack resume".`)
+		} else if progress.WaitsFor != "" {
+			fmt.Fprintf(w, "It waits for %s.\n", progress.WaitsFor)
 		}
 	})
 }

@@ -220,7 +220,7 @@ func TestReclaimingLeavesNoDeletedByteOnAnyDisk(t *testing.T) {
 		c.Must(c.Repacker.Reclaim(ctx))
 		c.Sleep(time.Minute)
 		progress, err := c.Repacker.Reclaiming(ctx)
-		c.Check(err == nil && !progress.Done && progress.Slabs >= 3 && progress.MovingBytes > 2<<20, "without a repacker: %+v, %v", progress, err)
+		c.Check(err == nil && !progress.Done && progress.Slabs >= 3 && progress.MovingBytes > 2<<20 && progress.WaitsFor == "a repacker", "without a repacker: %+v, %v", progress, err)
 		for i, secret := range secrets {
 			c.Check(a.onADisk(secret), "secret %d has gone by itself", i)
 		}

@@ -37,7 +37,7 @@ const (
 	gatheredShort = 64
 	bulkGrowth    = 8
 	leastGrowth   = 1.5
-	staleAfter    = 6 * time.Hour
+	staleAfter    = 24 * time.Hour
 
 	_ = uint64(placement.LongestSlab - wantedCopy - shortCopy) // Asserts that a merge makes one slab.
 )

@@ -6,6 +6,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -26,6 +27,8 @@ type Reclaiming struct {
 	MovingBytes int64 `json:"moving_bytes"`
 	// Paused says that nothing will happen until repacking is resumed.
 	Paused bool `json:"paused"`
+	// WaitsFor names anything else that holds some of the work up.
+	WaitsFor string `json:"waits_for,omitempty"`
 }
 
 // Reclaim has the repackers empty every slab with bytes that are deleted by now. The shards remember that, and it returns at once.
@@ -64,6 +67,9 @@ func (r *Repacker) Reclaiming(ctx context.Context) (Reclaiming, error) {
 		}
 		return nil
 	})
+	if nodes := r.meta.Roster(); !all.Done && !all.AskedAt.IsZero() {
+		all.WaitsFor = bulkWaitsFor(nodes, entry.WidestCode)
+	}
 	return all, err
 }
 

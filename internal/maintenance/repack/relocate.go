@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/placement"
 )
@@ -59,13 +60,28 @@ func (r *relocator) hasLeisure(shard uint32) bool {
 	return !placement.Full(r.meta.Roster()) && r.throttle.overdue(shard) <= unthrottledAfter
 }
 
-// mayMoveInBulk is false while a zone is away, and while stripes would come out narrower than they need to.
-// A plan can take hours, in which the shard may have got another repacker.
+// mayMoveInBulk is asked before each relocation, as a plan can take hours.
 func (r *relocator) mayMoveInBulk(name string, shard uint32, code entry.Code) bool {
 	nodes := r.meta.Roster()
+	return rank(nodes, name, shard) == 0 && r.hasLeisure(shard) && bulkWaitsFor(nodes, code) == ""
+}
+
+// bulkWaitsFor says what must come before slabs of a code are rewritten in bulk, if anything.
+func bulkWaitsFor(nodes *roster.Roster, code entry.Code) string {
 	givenUp := func(store string) bool { return nodes.Node(store).GetGivenUp() }
-	wouldNarrow := placement.RepackCode(nodes) < min(code, placement.LastingCode(nodes, givenUp))
-	return rank(nodes, name, shard) == 0 && r.hasLeisure(shard) && len(nodes.AwayZones()) == 0 && !wouldNarrow
+	switch {
+	case len(nodes.AwayZones()) > 0:
+		return "the zone that is away"
+	case placement.Full(nodes):
+		return "room on the stores"
+	case placement.RepackCode(nodes) < min(code, placement.LastingCode(nodes, givenUp)):
+		return "enough stores to write stripes as wide as before"
+	case placement.AllEmptiedAt(nodes) != 0:
+		return "a store that has not started on an empty folder or an old copy"
+	case !slices.ContainsFunc(nodes.WithRole(config.Repacker), (*roster.Node).Serving):
+		return "a repacker"
+	}
+	return ""
 }
 
 // shortLength is shortCopy, or less on a slow link. That would otherwise merge its own output for ever.

@@ -139,7 +139,7 @@ func BenchmarkRebuild(b *testing.B) {
 				b.Run(fmt.Sprintf("disks=%d/lost=%d/%s/users=%.2f/sparing=%v", len(r.Nodes), disks, m.code.Label(), m.usersShare, m.sparing), func(b *testing.B) {
 					withPicker(b, r, func(p *placement.Picker) {
 						for b.Loop() {
-							b.ReportMetric(float64(disks)*15e12/m.run(p, len(r.Nodes), min(2*disks, 8)*len(r.Nodes), lost)/3600, "hours")
+							b.ReportMetric(float64(disks)*15e12/m.run(p, len(r.Nodes), 20_000+1000*disks, lost)/3600, "hours")
 						}
 					})
 				})
