@@ -6,8 +6,10 @@
 
 **Cause.** A surge is told from a pause by how many requests arrive. Once all of the clients' connections are busy, a request arrives only when another is answered, whatever is offered.
 
-**Why it is open.** No fix was tried, for this reason. In the test's story a pause of 0.6 s at 97 % of the capacity leaves 11,600 requests for 8,192 connections, which stay busy for over five seconds more.
-Until then the gateway gets the same requests at the same times with the surge and without it. So a rule that refuses some of the surge also refuses the usual load after a pause, which [the limits](../../docs/limits.md#a-surge) rule out.
-Only the clients know their backlog, so a fix needs them to report it.
+**Why it stayed open.** In the test's story a pause of 0.6 s at 97 % of the capacity leaves 11,600 requests for 8,192 connections, which stay busy for over five seconds more.
+Until then the gateway gets the same requests at the same times with the surge and without it. So a rule that refuses some of the surge also refuses the usual load after a pause. Only the clients know their backlog.
 
-**Tests.** `TestASurgeIsShedThoughTheGatewayWasSaturatedBefore` is marked.
+**Fix.** That price is now paid. A queue that has stood for 3 s, and is not served a tenth faster than the usual rate, [is shed](../surges.md#the-second-shedder). So a gateway that usually runs at over 90 % of its capacity
+may refuse what is left of a pause's backlog by then.
+
+**Tests.** `TestASurgeIsShedThoughTheGatewayWasSaturatedBefore`, `TestAClusterThatHasBecomeTooSlowIsShed`.

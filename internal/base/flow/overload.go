@@ -17,6 +17,8 @@ const (
 	// where disks are slow or nodes far apart. There a third more load can double the latency, though nothing is saturated.
 	targetLatency = 25 * time.Millisecond
 	slowFactor    = 2.5
+	// Under the limit it is slow sooner, so that a key which is not refused waits at most twice as long as usual.
+	limitedFactor = 1.5
 	// longestBacklog is how long requests may wait unread in an overload. A refusal takes that long too.
 	longestBacklog = 10 * time.Millisecond
 	// A surge has surgeFactor times the usual rate, and its queue may stand for shedAfter.
@@ -129,7 +131,11 @@ func (o *overload) end(now, latency time.Duration, writes, keys int) {
 }
 
 func (o *overload) target() time.Duration {
-	return max(targetLatency, time.Duration(slowFactor*float64(o.usualLatency)))
+	factor := slowFactor
+	if o.limit > 0 {
+		factor = limitedFactor
+	}
+	return max(targetLatency, time.Duration(factor*float64(o.usualLatency)))
 }
 
 // prompt is how many writes in flight would each take the target at a rate, by Little's law.
@@ -194,7 +200,7 @@ func (o *overload) carryOver() {
 
 // learnLatency takes slowness for normal once it has lasted for seconds.
 func (o *overload) learnLatency() {
-	o.usualLatency = min(time.Duration(1.01*float64(o.target())/slowFactor), o.sample.mean(o.sample.latencies))
+	o.usualLatency = min(max(o.usualLatency, time.Duration(float64(targetLatency)/slowFactor))*101/100, o.sample.mean(o.sample.latencies))
 }
 
 // judgeQueue follows each sample of a standing queue.
@@ -218,14 +224,16 @@ func (o *overload) endProbeIfDue(now time.Duration) {
 	if now < o.probeUntil {
 		return
 	}
-	o.usualLatency, o.probeUntil, o.limit = o.sample.mean(o.sample.latencies), 0, 0
-	if o.usualLatency < o.probedLatency*2/3 {
+	latency := o.sample.mean(o.sample.latencies) // It may be less than the usual load can have.
+	o.usualLatency, o.probeUntil, o.limit = max(o.usualLatency, latency), 0, 0
+	if latency < o.probedLatency*2/3 {
 		o.impose(now, assuredOfServed*o.served)
 	}
 }
 
 // impose puts the limit in force.
 func (o *overload) impose(now time.Duration, assured float64) {
+	o.limit = leastLimit // The target depends on there being one.
 	o.limit, o.assuredGap = o.prompt(max(o.served, assured)), time.Duration(float64(time.Second)/max(assured, 1))
 	o.boundAt, o.assuredAt, o.stood, o.overdue = now, now, 0, 0
 }
