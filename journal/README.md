@@ -116,6 +116,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [what grows over minutes of appends](minutes-of-appends.md)
 - [a meta node's room for garbage, and a lead handed back too soon](a-meta-nodes-room.md)
 - [the stall of new connections, and other convoys](the-stall-of-new-connections.md)
+- [storms of new connections, and leaving a gateway](storms-of-connections.md)
 - [coming back from a stall](coming-back-from-a-stall.md)
 - [the gateway's collections](the-gateways-collections.md)
 - [reused staging files](reused-staging-files.md)

@@ -48,7 +48,7 @@ Such a body is now skipped first. These are single runs of `--duration 30s --sur
 **The aim of 50 ms is still missed.** At 62,000 most refusals fell in one early second, probably while the driver opened its connections.
 
 **A gateway that was saturated before sees no surge.** At 85,000 a second, while the host withheld five cores, it could take only 93,000. The rest waited in the driver, nothing was shed, and 7 s of backlog shrank by 0.06 s a second.
-From inside, that looks like slow disks, which must not be shed. It stays open, as `saturated-gateway-sheds-no-surge`.
+From inside, that looks like slow disks, which must not be shed. It was [mended later](surges.md#the-second-shedder).
 
 ## New connections
 

@@ -84,3 +84,34 @@ bug: `AppendAll` went on behind an append of over 1 MiB that it had given up on 
 `Process.SetStepCost` gives a simulated process one core, which each task takes for a fixed time whenever it runs. With 100 µs on the gateway, the real code makes about 4,500 appends a second.
 Offered 6,000 after a usual 3,000, it made 3,960 a second, the slowest in 0.4 s, and a second later the slowest took 22 ms. Without shedding the slowest took 1.6 s and rising. The runs with random
 faults do not use it: they have far fewer than 1,024 writes in flight.
+
+## The second shedder
+
+**The problem.** At 120,000 a second every request waited ten seconds and none was refused. Batches were never shed, and a modest key waited behind a greedy one. There were four causes, all found by reading:
+
+- The event loop read its waits from `task.System().Elapsed()`, which begins anew at each call. So the shedder was always told of a wait of zero.
+- Once a client's connections are full, it sends no faster than it is served, so counting shows no surge.
+- A batch counted as one write.
+- The loop read its sockets in the order of their arrival.
+
+**The changes.** The limit counts writes, and holds back as well as refuses: a key under its share waits for the next place. That queue and the loop's are `flow.Turns`. A queue that has stood for 3 s is probed, by halving the rate
+for three latencies. If that ends the slowness, it is shed. A refusal comes right after the token is known, with a ready-made answer, in the worker's same turn.
+
+**It is not the one simple mechanism that was hoped for.** A queue that is bounded only by its waiting time refuses the backlog of every failover, so the counting stays. On paper, a limit that is always in force
+turns two seconds of slow disks into a backlog of its own, so it is still imposed only in an overload.
+
+**What failed.**
+
+| | |
+|---|---|
+| A short queue for the greedy key too | In simulation each waiter costs a step more. 2,600 of a usual 3,000 a second got through, the slowest in 2 s |
+| Assuring 70 % of what was served, in a surge too | At five times a light load, that was 2.5 times the usual rate, and left too little CPU for the refusals: they took 1.5 s |
+| Taking three times the usual rate for a start from rest | A surge of five times then queued for 3 s. It is ten times now |
+| 32 batches always in flight | 8,192 appends took 180 ms on two cores. It is 8 now |
+| A limit after every probe | With slow disks, the probe's own backlog met it, and one request was refused |
+| A target of 2.5 times the usual latency under the limit | In the model the modest key then waited 2.4 to 2.9 times as long as usual |
+
+**A refusal is not far cheaper than an append.** In a profile at five times the rate, one took about 30 µs of the gateway against about 50, and 16 of them were its read and its write in the kernel.
+So a gateway whose CPU is the bottleneck cannot refuse five times its settled rate in time, whatever it does: that needs refusals at a tenth of an append's cost, or clients that obey `Retry-After`.
+
+`many-keys-fill-a-limit` stays open. It is about what keys hold and never give back, which no order of a queue helps. A smaller last reserve would only move the number of keys.
