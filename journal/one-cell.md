@@ -44,3 +44,31 @@ Files paused for up to 1.6 s as two drivers saw it, and 2.1 s for the third (the
 
 For eight seconds after the cut the p99 was about 40 ms. It then stayed near 250 until the healing, against an aim of 100. One of the three meta nodes that were left had fsyncs of 7 to 21 ms on its host, and every quorum needed it.
 The log phase then took 38 ms, several times that fsync. Five seconds later the leader spread its shards, although it used a fifth of its cores. That did not help, as the slow disk then had three leaders' rounds to sync.
+
+## The second trial
+
+cbd023aa hedges to standby slabs, and lets handshakes take turns. It ran the same loads on other machines, with six cores for each gateway and driver. The hosts withheld up to 44 % of a meta node's time at 5,000 a second, and up to 24 % of any server's at the other rates.
+No answer was wrong. The figures are those of all drivers, with the load's first seconds.
+
+| offered a second | p50; p99 | bare, first quorums | their ratios | bare, no spare store | CPU an append: gateways, meta nodes, stores, repacker |
+|--:|---|---|---|---|---|
+| 5,000 | 23.2; 85 | 12.0; 24 | 1.9; 3.5 | 21.6; 78 | 352, 646, 455, 25 |
+| 15,000 | 20.9; 76 | 12.7; 46 | 1.6; 1.7 | 18.5; 67 | 146, 282, 157, 14 |
+| 60,000 | 32.6; 90 | 14.8; 53 | 2.2; 1.7 | 20.6; 93 | 63, 76, 42, 13 |
+
+| phase: mean; p99 | 5,000 | 15,000 | 60,000 |
+|---|---|---|---|
+| sockets, and the driver | 2.2 | 3.4 | 5.0 |
+| gather | 2.9; 7 | 3.3; 7 | 3.1; 9 |
+| stage | 4.5; 19 | 4.7; 21 | 7.1; 28 |
+| queue | 1.1; 25 | 0.9; 20 | 2.0; 22 |
+| call | 4.5 | 3.4 | 5.5 |
+| round | 3.0; 14 | 2.1; 11 | 2.4; 9 |
+| log | 7.1; 39 | 5.1; 25 | 6.9; 23 |
+| witness | 2.9; 19 | 1.5; 11 | 2.1; 14 |
+
+**The aims of 1.4 and 1.5 times are missed.** The stall at a load's start is gone, and 60,000 a second gets through, of which 725 appends failed. At 5,000 the leader was a starved machine, and spread its shards before it was demoted.
+The waits for company (gather, queue and round) are 6 to 7.5 ms of the gap, and the witnesses, of whom only a bare quorum is asked, are 1.5 to 3.
+
+The same cut, now at 60,000 a second and with the leader among those cut off: files paused for 1.9 s, and 0.1 % of the requests failed. A second's p99 then lay between 50 and 200 ms, mostly near 100, and reached 730 at the healing.
+The drivers needed five seconds to catch up after the cut, which they spent opening connections to the other gateways.
