@@ -97,9 +97,16 @@ func (s site) trailText(bucket string) (text []byte) {
 	return text
 }
 
+// lines returns each once, although a slow append may have been repeated in another file.
 func (s site) lines(bucket string) (all []line) {
 	s.t.Helper()
+	seen := map[string]bool{}
 	for text := range bytes.Lines(s.trailText(bucket)) {
+		unsealed, _, _ := bytes.Cut(text, []byte(`,"seal":`))
+		if seen[string(unsealed)] {
+			continue
+		}
+		seen[string(unsealed)] = true
 		var l line
 		if err := json.Unmarshal(text, &l); err != nil || l.Time.IsZero() || l.Operation == "" || l.Status == 0 {
 			s.t.Fatalf("the trail has the line %q: %v", text, err)
@@ -122,6 +129,13 @@ func (s site) await(bucket, wanted string) (found line) {
 		return nil
 	})
 	return found
+}
+
+// awaitRepair is wantChange for a request that may go ahead of its line.
+func (s site) awaitRepair(request string, status int) {
+	s.t.Helper()
+	s.await("trail", fmt.Sprint(request, " ", begun))
+	s.await("trail", fmt.Sprint(request, " ", status))
 }
 
 // wantChange follows the answer to a change, whose first line must be there already.
