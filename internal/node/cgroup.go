@@ -50,6 +50,14 @@ func (a allowance) collectorLimit(role config.Role, hotImageBytes func() int64) 
 	}
 }
 
+// retainForAbsent is for a meta node. One that is short of memory must not be killed for the sake of another that is down.
+func (a allowance) retainForAbsent() (times int64) {
+	if a < 3<<30 {
+		return 0
+	}
+	return 4
+}
+
 // fit shrinks a gateway's limit on memory, so that requests are refused before the allowance is used up.
 func (a allowance) fit(name string, limit *flow.Limit) {
 	const fixedBytes, wantedBytes, leastShare = 512 << 20, 4 << 30, 0.125

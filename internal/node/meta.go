@@ -26,6 +26,8 @@ type MetaDisk struct {
 	Founding bool
 	// SegmentBytes and RetainBytes size the Raft log; zero is the default.
 	SegmentBytes, RetainBytes int64
+	// RetainForAbsent is the Raft host's.
+	RetainForAbsent int64
 	// Limits bound the work of a shard's log entry; zero is the default.
 	Limits catalog.Limits
 	// Hot says how many files the node keeps hot; zero is the default.
@@ -38,6 +40,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	server, err := meta.Open(meta.Config{
 		Node: w.Config, Speaks: n.Speaks, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, SideDir: d.SideDir, Identity: w.RosterCacheDir,
 		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits, Hot: d.Hot,
+		RetainForAbsent: d.RetainForAbsent,
 	})
 	if err != nil {
 		return nil, err

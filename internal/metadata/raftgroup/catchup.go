@@ -3,6 +3,7 @@ package raftgroup
 import (
 	"maps"
 	"slices"
+	"time"
 )
 
 // A follower that is sent a snapshot needs all entries that come after it. Those pile up while the snapshot
@@ -11,6 +12,9 @@ import (
 
 // retainWhileSending multiplies the log that is kept until a follower has taken the first page of its snapshot.
 const retainWhileSending = 16
+
+// absentTicks is how long Config.RetainForAbsent waits for a follower. That is time to restart a machine.
+const absentTicks = int(90 * time.Second / tickInterval)
 
 // catchUp is how a follower is getting on after a snapshot. It is zero once the follower has caught up.
 type catchUp struct {
@@ -46,7 +50,9 @@ func (g *group) retainBytes(usual, spareBytes int64) (retain, spent int64) {
 		return retain, 0
 	}
 	for _, f := range g.lead.followers {
-		retain = max(retain, min(g.log.bytesBetween(f.appended, g.flushed), usual*g.host.config.RetainForAbsent))
+		if g.ticks-max(f.heardTick, g.lead.sinceTick) < absentTicks {
+			retain = max(retain, min(g.log.bytesBetween(f.appended, g.flushed), usual*g.host.config.RetainForAbsent))
+		}
 	}
 	for _, f := range g.lead.followers {
 		if f.snapshotIndex == 0 || g.ticks-f.heardTick > abandonTicks {

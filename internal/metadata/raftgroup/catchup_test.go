@@ -61,8 +61,9 @@ func TestASnapshotThatWaitsForItsTurnKeepsNoLog(t *testing.T) {
 func TestALeaderKeepsMoreLogForAFollowerThatIsAbsentButNotWithoutBound(t *testing.T) {
 	for _, story := range []struct {
 		times            int64
+		before           time.Duration
 		led, bySnapshots bool
-	}{{4 << 10, false, false}, {4 << 10, true, false}, {1 << 10, false, true}} {
+	}{{4 << 10, 0, false, false}, {4 << 10, 0, true, false}, {1 << 10, 0, false, true}, {4 << 10, 2 * time.Minute, false, true}} {
 		if _, err := playSeed(1, 3, func(c *cluster) {
 			c.retainForAbsent = story.times
 			for _, n := range c.nodes {
@@ -75,6 +76,7 @@ func TestALeaderKeepsMoreLogForAFollowerThatIsAbsentButNotWithoutBound(t *testin
 			}
 			c.isolate(absent)
 			leader := c.settle(c.without(absent)...)
+			c.sleep(story.before)
 			for range 12 {
 				c.save(leader, 1, 300<<10)
 				c.sleep(time.Second) // For its checkpoint.
