@@ -108,6 +108,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [cheaper applying](cheaper-applying.md)
 - [hot files](hot-files.md)
 - [receipts in side files](side-files.md)
+- [what is left of the meta nodes' cost](the-meta-nodes-cost.md)
 - [a follower's lag in applying](followers-lag.md)
 - [the parts of a shard](shard-parts.md)
 - [the stall at each checkpoint](the-stall-at-each-checkpoint.md)

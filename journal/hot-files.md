@@ -47,7 +47,7 @@ finding the name 0.4, writing back 0.35, checkpoints 0.3, opening the entry 0.25
 A swap takes 0.37 µs for each of 2,000 compressed extents, and about 12 µs by itself (`BenchmarkSwap`). So it needs no path of its own either.
 
 **Prefetching lost.** It skimmed the names of a command's rows, and touched their slots, records and last pages in three passes. Turned on for every other log entry, an append took 2.35 µs with it and 2.36 without.
-With 100,000 files that are equally busy, it was 2.27 against 2.47. That was not worth an index of its own and a second reader of rows ([the patch](hot-files-prefetch.patch)).
+With 100,000 files that are equally busy, it was 2.27 against 2.47. That was not worth an index of its own and a second reader of rows. It [came back](the-meta-nodes-cost.md) on another machine.
 
 ## Layouts as pages
 
