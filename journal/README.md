@@ -137,6 +137,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [rehearsing the run on 400 stores](large-run.md), and [the run itself](four-hundred-stores.md)
 - [one cell on separate machines](one-cell.md)
 - [what a hedged write costs](detours.md)
+- [stores that are late: standby slabs, or the first three of four](late-stores.md)
 - [one ordered writer](one-ordered-writer.md)
 - [what an idle cluster costs](idle-cost.md)
 - [commits in rounds](commit-rounds.md)

@@ -98,3 +98,26 @@ and about 5,000 calls to meta nodes for commits and the roster, of which many ar
 
 - A read that had been confirmed, and waited for slow witnesses, began again at each step of a change of the panel. With fsyncs of 1.2 s it outlasted its caller. It now begins again only if the panel changes before it is confirmed.
 - A meta node that came back at a new address could be elected in the root group before that was recorded. No client reached it, and followers forwarded to the old address, so it was never recorded. They now forward to the address that they use themselves.
+
+## Whose lateness it is
+
+Two things went wrong with "judged by what its callers feel".
+
+**A slow follower spread the shards.** [On separate machines](one-cell.md) that happened six times in seven minutes, never helped, and doubled the meta nodes' CPU.
+A leader is now crowded only if it is strained itself: a tenth of its goroutines wait over 1 ms for a thread, or no peer answers within 5 ms.
+Its use of the cores was not taken, as that is low on a machine which has none to give. The lateness of a timer was not either, as Go runs a woken timer's goroutine ahead of its queue.
+
+**A leader short of CPU seemed to have a slower disk,** because the time of a write includes the waits for a thread. With one node of three cooling down, the other two handed the whole cell
+to and fro every two seconds, and neither led for the three checks that would have spread it. That is the likely reason why starved clusters overloaded sooner.
+A slower log on a node that lacks CPU now counts as a stutter, so the second in a row spreads the shards. For four seconds after that, the node is not judged by what it measured as the sole leader.
+
+Simulated, with nine shards, 400 appends a second, and one core for each meta node. One seed each, 15 s after the cost began:
+
+| meta nodes, and the cost of a step | p50; p99 before, ms | now | with leaders never gathered |
+|---|---|---|---|
+| three, 400 µs | 199; 421 | 69; 167 | 203; 424, by the same mistake |
+| five, 400 µs | 66; 135 | 69; 121 | 61; 115 |
+| five, 200 µs | 11; 25, with one demoted | 11; 22 | 11; 22 |
+| three, 200 µs | 14; 33 | 14; 33 | 11; 19 |
+
+So gathering still holds on to a leader that is nearly full, as long as three quarters of its calls take under 20 ms.
