@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
 )
 
 // attempt is one try of a hedged write: it appends some chunks to all copies of one slab.
@@ -28,10 +30,10 @@ type attempt struct {
 }
 
 // launch starts the appends. It calls over once, when the attempt is.
-func (w *SlabWriter) launch(to *openSlab, records []*Record, pace Pace, over func(error)) *attempt {
+func (w *SlabWriter) launch(ctx context.Context, to *openSlab, records []*Record, pace Pace, over func(error)) *attempt {
 	c, offset, growthBytes := w.client, to.length, growth(records)
 	all, begin := to.addPrimers(records)
-	ctx, cancel := context.WithCancel(context.Background())
+	ctx, cancel := context.WithCancel(sender.Detach(ctx))
 	a := &attempt{slab: to, offset: begin, began: c.rt.Elapsed(), over: make(chan struct{}), cancel: cancel}
 	buffer, frames, err := c.frame(to.record, offset, all)
 	if a.err = err; err != nil {

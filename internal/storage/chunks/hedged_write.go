@@ -73,7 +73,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 	slow := slowAfter(bytes)
 	wait := slow
 	if w.current != nil {
-		if first := w.add(w.current, over); w.isQuick(w.current) {
+		if first := w.add(ctx, w.current, over); w.isQuick(w.current) {
 			defer w.judge(first)
 			wait = w.hedgeEarly(ctx, slow, over)
 		}
@@ -104,7 +104,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 		}
 		if len(w.attempts) < usualAttempts {
 			if to := w.takeStandby(w.overdue...); to != nil {
-				w.add(to, over)
+				w.add(ctx, to, over)
 				continue
 			}
 		}
@@ -129,7 +129,7 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 				sender.From(ctx).Progress()
 			}
 			to.expectedBytes, to.anchors = w.lastBytes, w.anchorsAmong(nodes, stores)
-			w.add(to, over)
+			w.add(ctx, to, over)
 		} else if ctx.Err() == nil || c.rt.Elapsed()-began > fairOpening {
 			w.failure = err
 			w.backoff.Sleep(ctx, c.rt)
@@ -138,8 +138,8 @@ func (w *hedgedWrite) run(ctx context.Context) (*attempt, error) {
 }
 
 // add launches an attempt.
-func (w *hedgedWrite) add(to *openSlab, over func(error)) *attempt {
-	a := w.launch(to, w.records, w.pace, over)
+func (w *hedgedWrite) add(ctx context.Context, to *openSlab, over func(error)) *attempt {
+	a := w.launch(ctx, to, w.records, w.pace, over)
 	w.client.describe(w.records, a) // The stores need none of that, so they work meanwhile.
 	w.described, w.attempts = a, append(w.attempts, a)
 	return a

@@ -166,7 +166,7 @@ func (w *SlabWriter) openStandby(stores []string, expectedBytes int64) *attempt 
 }
 
 func (w *SlabWriter) launchTrial(to *openSlab) *attempt {
-	return w.launch(to, []*Record{{Payload: Payload{Stored: []byte{0}}}}, Full, func(error) {})
+	return w.launch(context.Background(), to, []*Record{{Payload: Payload{Stored: []byte{0}}}}, Full, func(error) {})
 }
 
 // settleStandby has an attempt's slab stand by if that proves sound, and otherwise releases it. The caller has a claim.
@@ -240,7 +240,7 @@ func (w *hedgedWrite) hedgeEarly(ctx context.Context, limit time.Duration, over 
 		if to == nil {
 			break
 		}
-		w.add(to, over)
+		w.add(ctx, to, over)
 		left, w.early = limit, true
 	}
 	return left
