@@ -9,6 +9,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [a digest of the range](range-digest.md)
 - [how eagerly to merge](merging.md)
 - [small slabs](small-slabs.md)
+- [long slabs and deleted bytes](large-slabs.md)
 - [followers](followers.md)
 - [later repacks](later-repacks.md)
 - [repacking a busy file once](repacking-once.md)
@@ -33,6 +34,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [hard disks](hard-disks.md)
 - [zones](zones.md)
 - [rebuilds](rebuilds.md)
+- [scrubbing](scrubbing.md)
 - [who vouches for a folder](who-vouches-for-a-folder.md)
 - [calling bytes lost](calling-bytes-lost.md)
 

@@ -1881,3 +1881,9 @@ It now lets a file report an expiry that is later by at most the clock's error, 
 The times until which a file may be served, and from which it may be gone, are unchanged. So are the seeds and the faults.
 
 A second model **accepted it,** by reading: only the reported expiry has slack, and only towards later. It is a little wider than its cause, as any second fault counts, and the file keeps the slack through later changes.
+
+## With stores that scrub themselves, and a repair's pace by the users' share
+
+- `TestTheScrubComesRoundThoughSlabsAreMadeFasterThanItReads` watched the shard's position, which no longer moves. It now waits for the store to read the old copy. Its limits are the same.
+- `TestASnapshotFromTheMiddleOfAnAppendDoesNotPassForWhole` waited for a new round of the shard's scrub, to keep that away from the file. The restarted store's own begins at the first of the 6,000 slabs, so the wait is gone.
+- `TestIdleHardDisksAreRepairedMoreQuickly` had one append a second for a busy disk, which is now meant to slow no repair. Its writer pauses for 30 ms instead.

@@ -39,6 +39,15 @@ Its new stripes do avoid shared hosts. Its old ones are not moved for that, as a
 - **A lost zone stops counting,** so its fragments are rebuilt in the others, at 1.5 times what those held. Keeping the cap would turn the stripes into copies, at 2.5 times or more.
   The mark is on each store, and ends when that reports again, so nobody has to take it back.
 
+## A zone that is partly back
+
+The first store to return ended the wait. A minute later the others' copies were piled onto it, and after five the stripes were narrowed.
+The roster now marks the stores that are still down, and the zone stays away while they are more than two, and more than a quarter.
+
+- A rule without memory, such as "under half are up", cannot tell this from a zone that loses disks one by one.
+- Waiting for every store would leave a disk that died in the outage unrepaired until an operator acts. Two is what the fault model repairs by itself.
+- So a zone of three stores gains nothing, and one of four with two back still has its stripes narrowed, to 4+2, which takes no more room.
+
 ## What remains
 
 - 6+3 in three zones has no margin during an outage. A code such as 5+4 would have, at 1.8 times the data for 1.5. It was not built.

@@ -1,0 +1,56 @@
+# Long slabs, dead bytes, and when deleted bytes leave
+
+## The problem
+
+A slab had 5 to 6 MB on average, and a fragment a sixth of that: 14 million files on a hard disk of 15 TB. A store then needs 4 GB and minutes to start, and each file costs a repair three seeks.
+Longer slabs keep dead bytes for longer. Those could already stay for good, in any slab that stayed over half alive.
+
+## Options
+
+| option | |
+|---|---|
+| Keep a slab open for longer | It cannot be repaired meanwhile, and the ten minutes for orphans rest on its age |
+| One slab for all shards | Every shard would have to fence it. At 1.5 PB a shard alone fills one in minutes |
+| Punch deleted chunks out of sealed slabs | It needs a second protocol against readers, and each hole costs a hard disk a seek for ever |
+| Have the shard queue a slab's files, as for a half dead one | They would be decompressed, and land in slabs of 30 s again: two rewrites for one |
+| **The repacker moves whole chunks, as they are stored, into a slab of the merge's own** | It extends [the merging of small slabs](small-slabs.md), needs no new step in deleting, and can stop anywhere |
+
+Merging is for hard disks only. An SSD gains little from it and is worn by it, so a cluster of SSDs, as in the main benchmark, does none of this work but the rewriting after 60 days.
+
+- **A hold's lifetime is no guide.** It is permanent for a long file, and says nothing of a file that will go cold. A hold now also has its files' expected end, and a merge parts the files by their real ones.
+- **A half dead slab that is about to end is left alone.** Otherwise half of each merged slab would be rewritten in its last hours.
+- **A stripe on hard disks may be six times as long,** so that a fragment is as long as a copy. Swaps of 8 MiB or more share slabs there.
+- **A slow link cannot fill a slab in 30 s,** and would merge its own output for ever. A repacker that was too slow lowers its aim for a day. No test plays that.
+- **60 days and 90.** In an archive with a few deletes everywhere, each slab is rewritten once in the patience: six times a year, or twelve with 30 days. If all come due at once, a full disk takes 18 days more.
+
+## The model
+
+`BenchmarkArchive` runs the real plans for 400 days of one shard; [docs/scaling.md](../docs/scaling.md#slabs) has the figures. Its files have 5 MB and do not grow, so the dead ends of slow logs are not in it.
+Without merging, the mean copy was 1.2 to 1.5 MB, or 5.6 for uploads, under 1 % was dead, and deleted bytes stayed for up to 380 days.
+
+| change, with mixed lifetimes at 2 GB a day | mean copy, MB | rewrites |
+|---|--:|--:|
+| a quiet group is merged at 32 MB | 36.1 | 2.78 |
+| **at 40 MB** | 41.7 | 2.45 |
+| and first writes are sorted by lifetime twice as finely | 41.8 | 2.41: not kept, as it costs fsyncs |
+| **and what is left over joins the last merge** | 41.8 | 2.51 |
+| and small merges are made after 6 quiet hours, not 24 | 41.7 | 3.18: not kept |
+
+The fourth costs a little here, but on real processes it took the mean from 19.6 MB to 44.
+
+## On real processes
+
+Nine stores of class `hdd` and one shard, in memory, on a very busy machine. The program from before this change wrote 110 files of 2 to 8 MB, 70 of them cold. The new one took over, and its repacker was killed during the first merge.
+
+| | files on the stores | mean, MB |
+|---|--:|--:|
+| before | 183 | 5.8 |
+| two minutes later | 24 | 44.0 |
+
+Each byte was moved once, all files were right, and fsck found no orphan. The 518 MB took the repacker and the stores about 10 s of CPU.
+Then four files were deleted. A search of all stores' files found bytes of each, and after `quarry reclaim`, which took 29 s, of none.
+
+## What failed
+
+- A merge that was put off during an outage was not looked at again for an hour. The test of stripes found that.
+- `Weight` could not tell a slab that is full of chunks from one with a line index, so holds count their chunks.
