@@ -34,10 +34,28 @@ A repair therefore gets two thirds of a disk that no user has touched for two se
 That alone doubles only the bound. With three simulated hard disks and two fetches at a time, 64 MiB took 4.4 s for 5.8, as a fetch reads, confirms and writes each block in turn. Neither reaches 29 MB/s.
 The rebuilding of a server has many more readers on each disk, and should come nearer. That was not measured.
 
+## A server in a day
+
+The bound left out the queues: a fetch waits for the slowest of seven sources, and a store makes two copies at a time. With those in the model, a server of stripes among 2,880 disks took 48 hours, not 38.
+And "idle" was all or nothing, so one read in two seconds halved a disk's pace.
+
+| hours for that server | users take a third | a tenth |
+|---|--:|--:|
+| a third of each disk | 48 | about the same |
+| two thirds, less what users take | 48 | 29 |
+| **and the slowest of the eight sources is left out** | 39 | 23 |
+
+Longer blocks would save seeks, but a user's read would wait three times as long behind one. Dropping the seventh source would let a forged fragment through. Neither was tried.
+
+A first version of the model ran too briefly, and beat the lower bound: the fetches had not yet piled up behind the busiest disks.
+
+On real processes, 28 fragments of 10 MB on two of 15 stores took 6.8 s, or 42 MB/s. The model has 69 with fragments of 16 MB and a queue that never drains. Appends had a p99 of 259 ms,
+with the worst stall before the rebuild began, as the host withheld cores. So that run shows neither that they stay settled nor that they do not.
+
 ## Not done
 
-- No run on real processes confirms the model.
-- Slabs that exist stay in their four rings, so an old disk is rebuilt at the old speed until its data has turned over.
+- No run is large enough to confirm the model.
+- Slabs that exist stay in their four rings until they are [merged](large-slabs.md), or their data has turned over.
 - The target is still the next in a ring, and not the least busy store.
 
 ## A rebalancing that overshot
