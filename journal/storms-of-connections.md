@@ -22,7 +22,7 @@ With turns alone the connections that exist go on, and the median of the worst s
 
 *What failed:* spacing alone, at 2,000 a second. Those handshakes took two of the driver's three cores, and a request that had won a turn waited seconds for its handshake while other connections were free.
 
-Judged on paper: a fixed number of dials at a time would give only 80 connections a second over a long link. Session tickets are off [for another reason](clients-that-do-not-wait.md).
+Judged on paper: a fixed number of dials at a time would give only 80 connections a second over a long link. Session tickets are off for another reason (`config.PublicTLSConfig`).
 
 ## Leaving a gateway
 

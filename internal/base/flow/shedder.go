@@ -205,7 +205,7 @@ func (s *Shedder) tick() {
 	s.unlockAndDispatch(now)
 }
 
-// Began returns the Runtime.Elapsed at which it was asked for.
+// Began returns the Runtime.Elapsed at which it started.
 func (p *Permit) Began() time.Duration { return p.began }
 
 // Release ends the request.
