@@ -115,3 +115,33 @@ turns two seconds of slow disks into a backlog of its own, so it is still impose
 So a gateway whose CPU is the bottleneck cannot refuse five times its settled rate in time, whatever it does: that needs refusals at a tenth of an append's cost, or clients that obey `Retry-After`.
 
 `many-keys-fill-a-limit` stays open. It is about what keys hold and never give back, which no order of a queue helps. A smaller last reserve would only move the number of keys.
+
+### On a few cores
+
+Seven cores of a busy machine held the gateway, the other nodes and the driver, with the data in memory and four shards. `bench appends --quick --surge 10s` (or 12 s), one run each. "Before" has only the first shedder.
+**No run met both bounds on waiting, and few were settled before their surge.** Waits are in ms, from the intended time.
+
+| cores of the gateway, the others, the driver; load | | got through | p99 of those | 429s: median, p99 | queue gone after, s |
+|---|---|---|---|---|---|
+| 2, 2, 3; 20,000 of 200 B, twice | before | 133 % | 1,606 | 1,188, 1,491 | 3 |
+| | now | 102 % | 1,638 | 297, 1,589 | 4 |
+| 2, 2, 3; 10,000 of 200 B, five times | now | 121 % | 2,589 | 934, 2,572 | 4 |
+| 3, 2, 2; 12,000, twice | before | 176 % | 737 | 537, 639 | 1 |
+| | now | 170 % | 954 | 631, 840 | 1 |
+| 3, 2, 2; 6,000, five times | now | 395 % | 2,884 | 1,573, 2,458 | 4 |
+| 3, 1, 3; 20,000 of 200 B in batches of 256, five times | now | 112 % | 1,221 | 2, 15 | the p99 was 170 to 310 before, and 150 to 630 after |
+
+On two cores the gateway was full, and refusing bought it little. In the run at 6,000 it served in about 20 ms and had no backlog, so it refused almost nothing: the queue was in the driver, for a reason that was not found.
+In the batches' run the reads' p99 was 3.1 s.
+
+At a steady 30,000 a second, with one core for the other nodes, both programs shed from the third second to the eleventh, and then fell behind again until the run ended nine seconds later: by 2.2 s before, and by 4.4 s now.
+That run kept to no steady state, and was not looked into. So the end of the known bug rests on the models.
+
+`bench attacks --duration 8s` on 2, 2 and 3 cores, with the other key's p99 for appends:
+
+| | before | now | the attacker's requests that were served |
+|---|---|---|---|
+| `append-flood` | 315 | 186 | 249,001, then 145,820 |
+| `batch-flood` | 453 | 112 | 527, then 500 |
+
+That is still far over twice the usual wait. And a flood that repeats each refusal at once now gets two fifths less through.
