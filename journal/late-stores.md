@@ -35,7 +35,23 @@ A stop meets a store as a witness too. Each cell has the p99 in ms, and then the
 The fourth copy also takes 0.2 ms off the median. With four stores that all have many hiccups it is clearly better, though in the last row the prototype opened 5,202 slabs, and had a median of 18 ms.
 Probably one wait of 40 ms has a store avoided there, which ends three of the four possible slabs.
 
-DISKRUNS
+## On real processes
+
+`scripts/stutter.py --seconds 12`, once, in memory, on seven cores of a machine whose other cores were overloaded. No request failed.
+
+| p99 before and from the fourth second on, ms | stops for 100 ms in 500 | 20 in 100 | fsync 30 ms longer |
+|---|---|---|---|
+| store | 13.9 → 11.7 | 15.3 → 10.4 | 19.8 → 12.0 |
+| witness | 18.3 → 23.4 | 19.2 → 17.4 | 27.1 → 22.8 |
+| follower | 28.7 → 26.0 | 38.4 → 28.8 | **24.7 → 79.9** |
+| leader | 14.7 → 20.6 | 17.2 → 19.8 | 14.5 → 18.6 |
+| two leaders | 21.6 → 16.8 |  |  |
+
+The one miss came while the host withheld 2.4 cores, and was not repeated. The waits before the faults are two to four times those of a quiet machine, so this shows less than it should.
+An earlier run of the first version, whose loads overlapped, missed for a store that stopped for 20 ms in 100 (9.6 → 23.0). Three later ones did not, and the cause is not known.
+
+**The CPU and the disk's bytes were not settled.** One run each of the default four stores on one disk, at 15,000 appends a second for 25 s, had medians of 40 to 235 ms and up to 1.7 cores withheld.
+The stores took 50 µs an append as it was, 53 with standbys, and 59 with four copies. The disk was shared with other work. In the run with standbys, 32 of 4,002 batches were hedged.
 
 ## Why not the first three of four
 
