@@ -50,6 +50,22 @@ Nine stores of class `hdd` and one shard, in memory, on a very busy machine. The
 Each byte was moved once, all files were right, and fsck found no orphan. The 518 MB took the repacker and the stores about 10 s of CPU.
 Then four files were deleted. A search of all stores' files found bytes of each, and after `quarry reclaim`, which took 29 s, of none.
 
+## The main benchmark
+
+`bench appends --rate 4000 --files 10000 --duration 90s --expiring 0.3` on four SSD stores, in memory. The first pair ran one after the other on seven cores, and the others side by side on a saturated machine, so only the bytes compare well.
+
+| | before | after |
+|---|---|---|
+| bytes repacked for each byte | 1.07, 1.09, 1.09 | 1.06, 1.11, 1.06 |
+| peak on the stores, MB | 347, 344, 336 | 335, 357, 348 |
+| server CPU for an append, µs | 635, 482, 522 | 762, 471, 474 |
+| p99, ms | 173, 692, 362 | 102, 487, 502 |
+| failed requests | 0, 0, 0 | 0, 146, 0 |
+
+The cause of the 146 was not kept. On hard disks a busy shard begins to merge after an hour, and no benchmark has run for so long.
+
+**Under faults.** A run of the simulation is too short for many of these merges. Built with waits of seconds, also for the 60 days, 64 seeds made 1,124 of them, and passed.
+
 ## What failed
 
 - A merge that was put off during an outage was not looked at again for an hour. The test of stripes found that.
