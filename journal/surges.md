@@ -135,7 +135,8 @@ On two cores the gateway was full, and refusing bought it little. In the run at 
 In the batches' run the reads' p99 was 3.1 s.
 
 At a steady 30,000 a second, with one core for the other nodes, both programs shed from the third second to the eleventh, and then fell behind again until the run ended nine seconds later: by 2.2 s before, and by 4.4 s now.
-That run kept to no steady state, and was not looked into. So the end of the known bug rests on the models.
+The shedder had learnt about 100 ms as usual on that starved core, so that a queue of 200 to 450 ms was slow only in some samples, and the others kept `stood` under a second.
+So the end of the known bug rests on the models. Judging a long queue by the means of a second, and letting what was learnt under the limit fade, were not tried.
 
 `bench attacks --duration 8s` on 2, 2 and 3 cores, with the other key's p99 for appends:
 
