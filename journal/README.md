@@ -149,7 +149,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [how many shards](how-many-shards.md)
 - [small machines](small-machines.md)
 - [earlier figures](earlier-figures.md)
-- [its hot path](the-gateways-hot-path.md), and [the event loop](the-event-loop.md)
+- [its hot path](the-gateways-hot-path.md), [the event loop](the-event-loop.md), and [its misses and locks](the-gateway-per-append.md)
 - [rows of requests, the pace, and what a surge is](rows-of-requests.md)
 - [appends as rows](appends-as-rows.md)
 - [the batch as the unit: results as rows, short rows, brief witnesses](the-batch-as-the-unit.md)

@@ -87,4 +87,4 @@ The first three were measured in a prototype, on records of the benchmark.
 - **A hedged write** needs its primer in the new slab, and another offset in each record. So MACs belong to an attempt, and are computed again if an earlier one wins.
 - **A lost primer** loses its records. Reads, `fsck` and the proof of a copy look at the record's header to find it, as the catalog knows nothing of it.
 - **Stored lengths tell about the primer's text.** Hence one for each key and bucket. Someone who may read the layouts under one prefix, and can have
-  that key log text of their choice there, could still test guesses of what the key has just written elsewhere in that bucket.
+  that key log text of their choice there, could still test guesses of what the key has just written elsewhere in that bucket. So a limited key is now shown no stored length of staged bytes, nor their places, which would tell the same.

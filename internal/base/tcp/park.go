@@ -6,7 +6,6 @@ import (
 	"os"
 	"syscall"
 	"time"
-
 )
 
 // A connection in a Poller is read by TryRead, and parked when that finds nothing. No goroutine then waits for it.
