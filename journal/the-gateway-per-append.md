@@ -26,6 +26,14 @@ which did not change, takes 7 µs. No run had the full rate, a real disk, or eno
 No function of ours had 1 % to itself, but nearly every one that did little took 0.3 to 1 %: the first touch of an object. An append touched about 22 objects on as many pages,
 three times each and on different cores, and a miss costs about 300 ns there.
 
+Unscaled, in alternating runs of 8 s at that rate with one driver. The later build also has some changes by which a gateway sheds load.
+
+| | gateway, µs an append | the driver's, which shows the noise | p99, ms |
+|---|---|---|---|
+| a7031e92 | 109 (it fell behind), 70, 75 | 70, 46, 44 | 1,098, 45, 56 |
+| with all of this entry | 68, 54, 68 | 48, 38, 47 | 39, 35, 105 |
+| the same, over HTTPS | 78, 97, 134 | 52, 72, 103 | 55, 1,655, 2,998 |
+
 ## Memory
 
 | change | gain |
@@ -59,10 +67,10 @@ That this was what saturated at 140,000 a second is a guess: no run had that rat
 
 | | servers, µs an append | p50, ms | p99, ms |
 |---|---|---|---|
-| without a pace | 109, 112 | 11, 15 | 37, 71 |
-| with it | 84, 103 | 34, 15 | 243, 119 |
+| without a pace | 109, 112, 116 | 11, 15, 14 | 37, 71, 64 |
+| with it | 84, 103, 98, 104 | 34, 15, 13, 14 | 243, 119, 35, 34 |
 
-The pace is 4 ms, so it can hardly explain those p99s. Idle-class jobs ran on the same cores.
+The pace is 4 ms, so it can hardly explain the first two p99s. Jobs of the idle class ran on the same cores.
 
 **Reads make an overload worse.** The benchmark's tail of a hot log begins where that ended when the read was due, so it grows with the latency. In an overloaded run of batches, reads were 42 % of the gateway,
 and an append took it 40 to 84 µs instead of 26. A fifth of one such profile was first touches of new pages.
@@ -70,6 +78,8 @@ and an append took it 40 to 84 µs instead of 26. A fifth of one such profile wa
 ## HTTPS, ingest and the other ways in
 
 - **HTTPS** on kept connections costs the gateway about 4 % more: 76.0 scaled µs against 73.5. `quarry up --https` makes that easy to time.
+  But two of the three runs above fell behind, with 35,000 and 29,000 a second, and both ends then took far more CPU. Probably a hiccup had the driver open connections, whose handshakes prolonged it.
+  That driver still made a request wait for its own handshake. **So 80 % of the plain rate has not been shown.**
 - **Ingest** was not changed. At 500,000 records a second it took 4.7 µs in the gateway, 2.9 in the meta nodes, 2.4 in the repacker and 1.6 in the stores: 26 MB a CPU second.
   Of the gateway, JSON is 30 %, the codec 25 % and SHA-256 7 %. These and the repacker's zstd are 4.9 of the 6.7 µs that 45 MB would allow.
 - **Records of 4 to 16 KiB** are 30 % codec, and nothing else stands out.
