@@ -1886,4 +1886,5 @@ A second model **accepted it,** by reading: only the reported expiry has slack, 
 
 - `TestTheScrubComesRoundThoughSlabsAreMadeFasterThanItReads` watched the shard's position, which no longer moves. It now waits for the store to read the old copy. Its limits are the same.
 - `TestASnapshotFromTheMiddleOfAnAppendDoesNotPassForWhole` waited for a new round of the shard's scrub, to keep that away from the file. The restarted store's own begins at the first of the 6,000 slabs, so the wait is gone.
+- `TestAStoreFindsAnOrphanWithoutAskingAboutItsOtherCopies` forbade any question about another bin, and the scrub now asks those. A store may ask about all its copies once in over a minute, but not before it has found the orphan.
 - `TestIdleHardDisksAreRepairedMoreQuickly` had one append a second for a busy disk, which is now meant to slow no repair. Its writer pauses for 30 ms instead.

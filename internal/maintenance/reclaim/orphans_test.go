@@ -24,16 +24,21 @@ func TestAStoreFindsAnOrphanWithoutAskingAboutItsOtherCopies(t *testing.T) {
 		c.Sleep(20 * time.Second)
 		c.Check(len(c.Copies("store-1")) == len(slabs) && len(c.Copies("store-2")) == len(slabs)-1, "no deletion was missed")
 
+		// Each pass of a store's scrub asks about all its copies, but takes over a minute. A sweep comes every 20 s, and first.
+		scrubbedAt := map[string]time.Duration{}
 		c.Overhear = func(from string, request, _ rpc.Message) {
 			ask, _ := request.(*meta.AskRequest)
 			for _, query := range ask.GetQueries() {
-				for _, id := range query.GetSlabs().GetIds() {
-					c.Check(entry.BinOf(id) == entry.BinOf(orphan), "%s asked about slab %d of another bin", from, id)
+				if ids := query.GetSlabs().GetIds(); slices.ContainsFunc(ids, func(id uint64) bool { return entry.BinOf(id) != entry.BinOf(orphan) }) {
+					last, now := scrubbedAt[from], c.Runtime.Elapsed()
+					c.Check(len(ids) >= len(slabs)-1 && (last == 0 || now-last > time.Minute), "%s asked about slabs of other bins", from)
+					scrubbedAt[from] = now
 				}
 			}
 		}
 		c.Start("store-1")
 		c.Until("the orphan to go", time.Minute, func() bool { return len(c.Copies("store-1")) < len(slabs) })
+		c.Check(scrubbedAt["store-1"] == 0, "store-1 asked about slabs of other bins to find it")
 		c.Sleep(time.Minute)
 		c.Check(len(c.Copies("store-1")) == len(slabs)-1, "more than the orphan went")
 	})
