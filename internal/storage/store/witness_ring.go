@@ -19,7 +19,7 @@ import (
 // checksum, the lap's number, a length and a timeline.Updates. The files are filled with zeros in advance, so an fsync
 // allocates nothing, and works on a full disk.
 //
-// A busy leader tells each entry about twice, as its next round leaves before the last is applied. So from protocol.ShortRings
+// A leader tells an entry again if its next round leaves before that is applied. So from protocol.ShortRings
 // on, a record has an empty entry in place of one that its group's last record of the lap has at the same index.
 
 // RingFile is the name of those files, but for a last digit.
