@@ -67,8 +67,8 @@ Each write that the nodes sent to the disk, by `perf` on `block_bio_queue`, was 
 | inodes | 112 |
 | **all** | **2,930** |
 
-Two changes followed. A leader tells an entry again until it is applied, and a ring now saves it once. Images are compressed by S2.
-**Neither gain is shown cleanly.** The only later count, at 45,000 a second, was not overloaded, and had 400 rounds a second instead of 147, since those batches came too seldom to be paced. It had 4.1 kB an append.
+Two changes followed. A leader tells an entry again until it is applied, and a ring now saves it once. Images are compressed by S2, to 72 % in a run with 10,000 files.
+**The gain on the disk is not shown cleanly.** The only later count, at 45,000 a second, was not overloaded, and had 400 rounds a second instead of 147, since those batches came too seldom to be paced. It had 4.1 kB an append.
 All rings together wrote 2.05 times what one log did, and 2.8 before; some of that may have been hedged calls. Images were 0.76 of the receipts, and 0.81 before, though a lower rate raises that share.
 
 This file system has no journal, so each `fdatasync` also writes the inode. Logs and marks have about 73 bytes of an append in each of six copies, of which 42 are hashes and MACs. The rest of theirs is the rounding to pages.
