@@ -72,6 +72,8 @@ That this was what saturated at 140,000 a second is a guess: no run had that rat
 
 The pace is 4 ms, so it can hardly explain the first two p99s. Jobs of the idle class ran on the same cores.
 
+Batches of up to 64 KiB counted as one request each for their pace, so 45,000 appends a second in batches of 32 had none. Now each append counts. That was not timed.
+
 **Reads make an overload worse.** The benchmark's tail of a hot log begins where that ended when the read was due, so it grows with the latency. In an overloaded run of batches, reads were 42 % of the gateway,
 and an append took it 40 to 84 µs instead of 26. A fifth of one such profile was first touches of new pages.
 
@@ -79,7 +81,7 @@ and an append took it 40 to 84 µs instead of 26. A fifth of one such profile wa
 
 - **HTTPS** on kept connections costs the gateway about 4 % more: 76.0 scaled µs against 73.5. `quarry up --https` makes that easy to time.
   But two of the three runs above fell behind, with 35,000 and 29,000 a second, and both ends then took far more CPU. Probably a hiccup had the driver open connections, whose handshakes prolonged it.
-  That driver still made a request wait for its own handshake. **So 80 % of the plain rate has not been shown.**
+  With a driver that no longer waits for its own handshake, two of three did too: 39,900, 22,000 and 32,300 a second. That driver then took three of its four cores. **So 80 % of the plain rate has not been shown.**
 - **Ingest** was not changed. At 500,000 records a second it took 4.7 µs in the gateway, 2.9 in the meta nodes, 2.4 in the repacker and 1.6 in the stores: 26 MB a CPU second.
   Of the gateway, JSON is 30 %, the codec 25 % and SHA-256 7 %. These and the repacker's zstd are 4.9 of the 6.7 µs that 45 MB would allow.
 - **Records of 4 to 16 KiB** are 30 % codec, and nothing else stands out.

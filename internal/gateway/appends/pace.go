@@ -37,6 +37,8 @@ type pacer struct {
 	at func(load float64, writeTime time.Duration) time.Duration
 
 	inFlight atomic.Int64
+	// furtherWrites counts those beyond a request's first, since the last batch. They add to the load as requests do.
+	furtherWrites atomic.Int64
 	// crowd is about the most that were in flight since crowdSince, and lastCrowd in the paceMemory before.
 	crowd, lastCrowd atomic.Int64
 	// crowdedUntil is the Runtime.Elapsed until which the load counts as crowdedLoad or more.
@@ -65,6 +67,7 @@ func (p *pacer) enough() int { return int(max(p.crowd.Load(), p.lastCrowd.Load()
 
 // pace takes in a batch of so many requests.
 func (p *pacer) pace(requests int) time.Duration {
+	requests += int(p.furtherWrites.Swap(0))
 	now := p.rt.Elapsed()
 	since := max(now-p.lastAt, time.Microsecond)
 	p.requestsPerSecond += (float64(requests)/since.Seconds() - p.requestsPerSecond) * min(float64(since)/float64(paceMemory), 1)

@@ -148,6 +148,9 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 	r.admittedAt = permit.Began()
 	q.pacer.begin()
 	defer q.pacer.end()
+	if q == &s.small && len(r.writes) > 1 { // A short batch touches as many shards as that many requests.
+		q.pacer.furtherWrites.Add(int64(len(r.writes) - 1))
+	}
 	s.enqueue(r, q, key)
 	// The chunks must be released even if the client has gone, so this waits for them.
 	s.rt.Wait(context.Background(), r.done, task.Forever)
