@@ -46,3 +46,18 @@ The trail ignores its bucket's quota. Otherwise any writer of that bucket could 
 | append | 1.8 | 1.8 | 17.0 | 17.0 |
 
 If a third of that is worth saving, write first for keys that have not been refused lately.
+
+## What a second look found
+
+All on real processes.
+
+| | mended by |
+|---|---|
+| `quarry restore --overwrite` rolled the trail back to the backup's point, from 133 lines to 7, and `--verify` passed. A plain restore ended with 4 for the trail's files, and suggested that flag | A trail's file that begins with the backup's bytes is present. It is known by its name, as the trail may be off or elsewhere by then |
+| `quarry sync --from --delete` tried to delete the target's own trail, and ended with 403 | It leaves such files out |
+| An expiry on a gateway's present file took both of its own lines along, and left no trace | A line about a file of the present hour begins a new file. Doing so for every file of the trail would make one for each that is cleared away |
+| A shared URL that went to the S3 port, or behind `/v1/files`, was recorded with its signature | Refusals keep only the key's id of a token or a ticket |
+| With full stores a delete blamed the metadata service, and named no way out | The message |
+
+**Admins' reads** had been left out, although an export reads everything and a list of keys comes before their misuse. Two durable lines for each would make the status wait for the trail just when that is stuck,
+and a console would write them every few seconds. So they are summed up as refusals are.

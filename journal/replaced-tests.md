@@ -1888,3 +1888,12 @@ A second model **accepted it,** by reading: only the reported expiry has slack, 
 - `TestASnapshotFromTheMiddleOfAnAppendDoesNotPassForWhole` waited for a new round of the shard's scrub, to keep that away from the file. The restarted store's own begins at the first of the 6,000 slabs, so the wait is gone.
 - `TestAStoreFindsAnOrphanWithoutAskingAboutItsOtherCopies` forbade any question about another bin, and the scrub now asks those. A store may ask about all its copies once in over a minute, but not before it has found the orphan.
 - `TestIdleHardDisksAreRepairedMoreQuickly` had one append a second for a busy disk, which is now meant to slow no repair. Its writer pauses for 30 ms instead.
+
+## The audit trail's tests on a busy machine
+
+`test/audit` came to wait for a repair's first line, and to count a line once that is stored twice. The documents allow both.
+
+A second model **accepted it,** by reading. A change's first line must still be there when its answer comes, and the model and the test with killed gateways are unchanged. Only lines that are equal up to their seals are merged, and those have one time and request.
+Two things were wider than their cause. The check that a refusal has no first line let any without a name pass, and now only that of turning the trail on. No test on real processes shows any more that a repair's line comes first while the trail is healthy, which is no promise.
+
+`TestEveryRouteSaysHowItIsAudited` now also demands a kind for each read that needs an admin. For all other routes it asks what it did.

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/restore"
 )
@@ -38,7 +39,7 @@ func (c *copier) findExtras(ctx context.Context) (extras, error) {
 	return found, err
 }
 
-// findExtraNames goes through both listings at once, as they have the same order.
+// findExtraNames goes through both listings at once, as they have the same order. The target keeps its own audit trail.
 func (c *copier) findExtraNames(ctx context.Context, bucket string) (found []extra, _ error) {
 	next, stop := iter.Pull2(c.from.client.List(ctx, bucket, ""))
 	defer stop()
@@ -53,7 +54,7 @@ func (c *copier) findExtraNames(ctx context.Context, bucket string) (found []ext
 		if err := cmp.Or(ownErr, fromSource(err)); err != nil {
 			return nil, err
 		}
-		if !more || theirs.Key != ours.Key {
+		if (!more || theirs.Key != ours.Key) && !entry.IsAuditFile(bucket+"/"+ours.Key) {
 			found = append(found, extra{ours.Key, copying.ContentOf(&ours)})
 			c.account.vacate(bucket + "/" + ours.Key)
 		}

@@ -45,6 +45,12 @@ func TestEachChangeOverHTTPHasItsLines(t *testing.T) {
 			t.Errorf("%s has the line %#v", c.request, l)
 		}
 	}
+	user.Do(t, "GET", "/v1/keys", nil).Want(t, 200)
+	user.Do(t, "GET", "/v1/buckets/logs", nil).Want(t, 200)
+	s.quarry(0, "backup", t.TempDir())
+	for _, read := range []string{"list_keys  200", "get_bucket logs 200", "export  200"} {
+		s.await("trail", read)
+	}
 	user.Do(t, "POST", "/v1/repack/pause", nil).Want(t, 200)
 	s.awaitRepair("pause ", 200)
 	user.Do(t, "POST", "/v1/nodes/store-99?drain", nil).Want(t, 404)
@@ -181,6 +187,11 @@ func TestNoLineHasASecretAndNoneIsForged(t *testing.T) {
 	var shared struct{ Path string }
 	writer.Do(t, "POST", "/v1/shares/logs/a", nil).Want(t, 200).Decode(t, &shared)
 	testcluster.Endpoint{URL: writer.URL}.Do(t, "DELETE", shared.Path, nil).Want(t, 403)
+	testcluster.Endpoint{URL: writer.URL}.Do(t, "GET", "/v1/files"+shared.Path, nil).Want(t, 401)
+	testcluster.Endpoint{URL: *s.s3("", "").Options().BaseEndpoint}.Do(t, "GET", shared.Path, nil).Want(t, 403)
+	lender, _, _ := strings.Cut(shared.Path[1:], ".")
+	s.await("trail", "authenticate "+lender+".…/logs/a 401")
+	s.await("trail", "authenticate "+lender+".…/logs/a 403")
 	writer.Do(t, "DELETE", "/v1/files/"+testcluster.Escape(odd), nil).Want(t, 204)
 	s.wantChange("delete "+odd, 204)
 
@@ -254,7 +265,7 @@ func TestRefusalsForARetentionAreRecordedAndARetainedTrailGrows(t *testing.T) {
 			t.Errorf("%s has the line %#v", refusal, l)
 		}
 	}
-	if slices.ContainsFunc(s.lines("trail"), func(l line) bool { return l.Status == begun && l.Name != "" }) {
+	if slices.ContainsFunc(s.lines("trail"), func(l line) bool { return l.Status == begun && l.Operation != "start_audit" }) {
 		t.Errorf("a refusal has a line that is not summed up: %v", s.lines("trail"))
 	}
 }

@@ -1,9 +1,17 @@
 package entry
 
-import "strings"
+import (
+	"regexp"
+	"strings"
+)
 
 // AuditFolder begins the keys of the audit trail's files.
 const AuditFolder = "audit/"
+
+var auditFile = regexp.MustCompile(`^[^/]+/` + AuditFolder + `\d{4}-\d\d-\d\d/\d\d-[^/]+-[0-9a-f]{16}\.log$`)
+
+// IsAuditFile reports whether a name is such as gateways give to the files of a trail, which may have ended or moved since.
+func IsAuditFile(name string) bool { return auditFile.MatchString(name) }
 
 // Has reports whether a name lies in the trail's folder.
 func (t *AuditTrail) Has(name string) bool {

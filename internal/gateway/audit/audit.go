@@ -4,7 +4,7 @@
 // The request then has the line written, waits until that is durable, and tries again. A second line tells how it ended.
 //
 //	request.go   the lines of one request
-//	refusals.go  sums refusals up
+//	refusals.go  sums up refusals and admins' reads
 //	writer.go    appends all of a gateway's lines to one file at a time
 //	line.go      a line's form, and its seal
 package audit
@@ -47,7 +47,7 @@ type Trail struct {
 func New(c Config) *Trail {
 	t := &Trail{Config: &c}
 	t.writer = writer{Config: &c, wake: make(chan struct{}, 1)}
-	t.refusals = refusals{wake: make(chan struct{}, 1), tallies: map[Line]*tally{}, perKey: map[string]int{}}
+	t.refusals = refusals{wake: make(chan struct{}, 1), tallies: map[Line]*tally{}, perKey: map[share]int{}}
 	return t
 }
 

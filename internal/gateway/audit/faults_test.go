@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"testing"
 	"time"
 
@@ -55,7 +56,7 @@ func TestAGatewayThatWasCutOffRecordsAllTheSame(t *testing.T) {
 		c.Must(d.putBucket("new", "trail"))
 		c.Must(d.setAudit("on", "trail"))
 		c.Must(within(c, away, func() error {
-			away.trail.Refuse(audit.Line{Operation: "refused"}, http.StatusForbidden, "")
+			away.trail.Count(audit.Line{Operation: "refused"}, http.StatusForbidden, "")
 			return away.serve(audit.Repair, "repair", func(context.Context) error { return nil })
 		}))
 		c.Sleep(5 * time.Second)
@@ -93,12 +94,12 @@ func TestALongFloodTakesFewLinesAndHidesNoOtherKey(t *testing.T) {
 		d := newDoor(c.Gateway)
 		c.Must(d.setAudit("on", "default"))
 		for i := range seconds * perSecond {
-			d.trail.Refuse(audit.Line{Key: "loud", Operation: "flood", Name: fmt.Sprint(i)}, http.StatusForbidden, "")
+			d.trail.Count(audit.Line{Key: "loud", Operation: "flood", Name: fmt.Sprint(i)}, http.StatusForbidden, "")
 			if i%perSecond == 0 {
 				c.Sleep(time.Second)
 			}
 		}
-		d.trail.Refuse(audit.Line{Key: "quiet", Operation: "single", Name: "its name"}, http.StatusForbidden, "")
+		d.trail.Count(audit.Line{Key: "quiet", Operation: "single", Name: "its name"}, http.StatusForbidden, "")
 		c.Sleep(61 * time.Second)
 		lines, counted := linesOf(c, "default", "flood"), 0
 		for _, line := range lines {
@@ -106,5 +107,42 @@ func TestALongFloodTakesFewLinesAndHidesNoOtherKey(t *testing.T) {
 		}
 		c.Check(counted == seconds*perSecond && len(lines) < 70*seconds/60, "%d lines count %d refusals", len(lines), counted)
 		c.Check(linesOf(c, "default", "single")[0].Name == "its name", "the other key's refusal has lost its name")
+	})
+}
+
+func TestALineOutlivesTheTrailsFileThatItIsAbout(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		doors := []door{newDoor(c.Gateway), newDoor(c.OtherGateway("gateway-2"))}
+		c.Must(doors[0].setAudit("on", "default"))
+		c.Must(within(c, doors[1], func() error { return doors[1].putBucket("other", "other") }))
+		for i, name := range slices.Backward(trailFiles(c, "default")) { // Each gateway ends the other's.
+			d := doors[(i+1)%2]
+			c.Check(entry.IsAuditFile(name), "a restore would not know %s", name)
+			c.Must(within(c, d, func() error {
+				return d.change("doom", files.Request{Verb: catalog.Verb_VERB_SET_EXPIRY, Name: name, Expiry: &entry.Expiry{Ttl: int64(time.Minute)}}, "")
+			}))
+		}
+		c.Sleep(2 * time.Minute)
+		c.Check(len(linesOf(c, "default", "on")) == 0 && len(linesOf(c, "default", "doom")) == 4, "the trail has %v", readTrail(c, "default"))
+	})
+}
+
+func TestSumsEndWithTheTrail(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		const polls = 100
+		d := newDoor(c.Gateway)
+		c.Must(d.setAudit("on", "default"))
+		for range polls {
+			d.trail.Count(audit.Line{Operation: "status"}, http.StatusOK, "")
+			c.Sleep(time.Second)
+		}
+		c.Must(d.setAudit("off", ""))
+		c.Sleep(time.Second)
+		lines, counted := linesOf(c, "default", "status"), 0
+		for _, line := range lines {
+			counted += line.Count
+		}
+		c.Check(counted == polls && len(lines) < 10, "%d lines count %d reads", len(lines), counted)
 	})
 }

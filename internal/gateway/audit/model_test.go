@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -82,7 +83,7 @@ func (m *model) change(operation string) {
 	case !possible:
 		m.Check(errors.Is(err, files.ErrNotFound), "%s, %v of a missing file: %v", operation, r.Verb, err)
 	case recorded && m.blocked:
-		m.Check(errors.Is(err, meta.ErrUnavailable) && before == m.state(r.Name)+m.state(other), "%s, %v without a line: %v", operation, r.Verb, err)
+		m.Check(errors.Is(err, meta.ErrUnavailable) && strings.Contains(err.Error(), "audit --off") && before == m.state(r.Name)+m.state(other), "%s, %v without a line: %v", operation, r.Verb, err)
 		m.want(m.bucket, operation, audit.Begun, http.StatusConflict)
 	default:
 		m.Check(err == nil, "%s, %v: %v", operation, r.Verb, err)

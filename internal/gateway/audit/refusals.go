@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const (
@@ -29,10 +30,18 @@ type refusals struct {
 	mu sync.Mutex
 	// tallies go by their lines, without time and count.
 	tallies map[Line]*tally
-	perKey  map[string]int
+	perKey  map[share]int
 	// undecided are the lines that belong in the trail if the root group says that there is one.
 	undecided []Line
 }
+
+// share keeps a key's reads from taking the names of its refusals.
+type share struct {
+	key     string
+	refused bool
+}
+
+func shareOf(line Line) share { return share{line.Key, IsRefusal(line.Status)} }
 
 type tally struct {
 	// count is that since the last line, first when the first of those came, and bucket the trail's at that time, if one was known.
@@ -48,20 +57,21 @@ func IsRefusal(status int) bool {
 	return status == http.StatusUnauthorized || status == http.StatusForbidden
 }
 
-// Refuse counts a refusal. It never waits.
-func (t *Trail) Refuse(line Line, status int, code string) {
-	line.Status, line.Code = status, code
+// Count adds a refusal or an admin's read to its sum. It never waits.
+func (t *Trail) Count(line Line, status int, code string) {
+	// A URL that was sent to the wrong port or path makes a name with its secret.
+	line.Name, line.Status, line.Code = keyring.WithoutSecrets(line.Name), status, code
 	r := &t.refusals
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.tallies[line] == nil && r.perKey[line.Key] >= namesPerKey {
+	if r.tallies[line] == nil && r.perKey[shareOf(line)] >= namesPerKey {
 		line = Line{Key: line.Key, API: line.API, Operation: line.Operation, Status: status, Code: code}
 	}
 	sum := r.tallies[line]
 	if sum == nil {
 		sum = new(tally)
 		r.tallies[line] = sum
-		r.perKey[line.Key]++
+		r.perKey[shareOf(line)]++
 		signal(r.wake)
 	}
 	if sum.count++; sum.count == 1 {
@@ -95,14 +105,16 @@ func (t *Trail) writeSums(now time.Duration) bool {
 	r := &t.refusals
 	r.mu.Lock()
 	var due []addressed
+	bucket := t.cached().GetBucket()
 	for line, sum := range r.tallies {
+		ended := sum.bucket != "" && sum.bucket != bucket // Nothing trickles into a trail for long after that.
 		switch since := now - sum.writtenAt; {
 		case sum.count == 0 && since >= longestSum:
 			delete(r.tallies, line)
-			if r.perKey[line.Key]--; r.perKey[line.Key] == 0 {
-				delete(r.perKey, line.Key)
+			if r.perKey[shareOf(line)]--; r.perKey[shareOf(line)] == 0 {
+				delete(r.perKey, shareOf(line))
 			}
-		case sum.count > 0 && since >= sum.pause && (sum.bucket != "" || len(r.undecided) < mostUndecided):
+		case sum.count > 0 && (since >= sum.pause || ended) && (sum.bucket != "" || len(r.undecided) < mostUndecided):
 			line.Time, line.Count = sum.first, sum.count
 			sum.count, sum.writtenAt, sum.pause = 0, now, min(max(2*sum.pause, firstSum), longestSum)
 			if sum.bucket == "" {

@@ -25,6 +25,8 @@ const (
 	Repair
 	// Change requests have a line for each file for which a shard asks.
 	Change
+	// AdminRead requests are counted afterwards, as refusals are. So they never wait, and a monitor adds a line a minute.
+	AdminRead
 	// Unrecorded requests only read, append or store parts. If a shard asks for a line all the same, they fail.
 	Unrecorded
 )
@@ -105,12 +107,23 @@ func (r *Request) Announce(ctx context.Context, trail *entry.AuditTrail, name, d
 		return nil
 	}
 	if !t.await(ctx, t.writer.add(trail.Bucket, line, beginningBytes), changePatience) {
-		// The cause is not wrapped, as it would pass for the change's own.
-		return fmt.Errorf("%w: the change was not made, as its line could not be written to the audit trail in the bucket %s: %s",
-			meta.ErrUnavailable, trail.Bucket, cmp.Or(t.writer.lastFailure(), errSlow).Error())
+		return unwrittenError{trail.Bucket, cmp.Or(t.writer.lastFailure(), errSlow)}
 	}
 	return nil
 }
+
+// unwrittenError does not wrap its cause, as that would pass for the change's own.
+type unwrittenError struct {
+	bucket string
+	cause  error
+}
+
+func (e unwrittenError) Error() string {
+	return fmt.Sprintf(`the change was not made, as its line could not be written to the audit trail in the bucket %s: %v. `+
+		`If that lasts, run "quarry audit --off", delete files if the stores are full, and turn the trail on again`, e.bucket, e.cause)
+}
+
+func (unwrittenError) Unwrap() error { return meta.ErrUnavailable }
 
 func (r *Request) goAhead(line Line) {
 	r.trail.Logger.Warn("a request goes ahead of its line in the audit trail", "line", string(r.trail.encode(line))+"}")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -45,13 +46,18 @@ type writer struct {
 type queued struct {
 	bucket string
 	text   []byte
+	// name and destination are those of a change that has yet to be made.
+	name, destination string
 	// durable is closed once the line is.
 	durable chan struct{}
 }
 
 // add returns nil if so many bytes wait already.
 func (w *writer) add(bucket string, line Line, mostBytes int) (durable <-chan struct{}) {
-	q := &queued{bucket, w.encode(line), make(chan struct{})}
+	q := &queued{bucket: bucket, text: w.encode(line), durable: make(chan struct{})}
+	if line.Status == Begun {
+		q.name, q.destination = line.Name, line.Destination
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.bytes >= mostBytes {
@@ -163,7 +169,10 @@ func (w *writer) giveUp(batch []*queued) {
 }
 
 func (w *writer) write(ctx context.Context, batch []*queued, patience time.Duration) error {
-	if stem := batch[0].bucket + "/" + entry.AuditFolder + w.now().Format("2006-01-02/15-") + w.Gateway; stem != w.stem {
+	// A change of a file that some gateway may still be writing is recorded in a new one, which no earlier request can have doomed.
+	hour := batch[0].bucket + "/" + entry.AuditFolder + w.now().Format("2006-01-02/15-")
+	endangers := func(q *queued) bool { return strings.HasPrefix(q.name, hour) || strings.HasPrefix(q.destination, hour) }
+	if stem := hour + w.Gateway; stem != w.stem || slices.ContainsFunc(batch, endangers) {
 		w.name, w.stem, w.size = w.newName(stem), stem, 0
 	}
 	var lines []byte

@@ -15,20 +15,21 @@ import (
 
 const maxAuditBytes = 1 << 10
 
-// auditKinds has the name of each route whose method is neither GET nor HEAD.
+// auditKinds has the name of each route that needs an admin, or whose method is neither GET nor HEAD.
 var auditKinds = audit.Kinds(map[audit.Kind]string{
 	audit.Admin: "create_bucket create_key",
 	audit.Repair: `start_audit stop_audit revoke_key begin_rotation finish_rotation sync_rotations change_node remove_node set_replicas set_zones give_up_zone
 		recover lost_names reclaim pause resume finish_upgrade report_backup forget_backup`,
 	audit.Change: `put overwrite truncate delete expiry link rename undelete purge
 		import import_written import_link import_rename import_range import_batch`,
+	audit.AdminRead: "status fsck export changes census reclaiming records list_buckets get_bucket get_audit list_keys list_versions list_nodes",
 	audit.Unrecorded: `append append_stream batch ingest ingest_otlp ingest_loki ingest_bulk mtime tier repack
-		share share_file export changes fsck`,
+		share share_file`,
 })
 
 // beginAudit comes between a request's admission and its work.
 func (x *exchange) beginAudit(r *route) (err error) {
-	if r.method == http.MethodGet || r.method == http.MethodHead || auditKinds[r.name] == audit.Unrecorded {
+	if r.method == http.MethodGet || r.method == http.MethodHead || auditKinds[r.name] >= audit.AdminRead {
 		return nil
 	}
 	line := x.auditLine(r.name, x.name)
@@ -49,7 +50,8 @@ func (x *exchange) auditLine(operation, name string) audit.Line {
 
 // finishAudit takes the status and the error of any request.
 func (x *exchange) finishAudit(operation string, status int, err error) {
-	if x.audit == nil && !audit.IsRefusal(status) || operation == "preflight" {
+	counted := audit.IsRefusal(status) || auditKinds[operation] == audit.AdminRead
+	if x.audit == nil && !counted || operation == "preflight" {
 		return
 	}
 	code := ""
@@ -60,9 +62,9 @@ func (x *exchange) finishAudit(operation string, status int, err error) {
 	} else if x.noContent {
 		status = http.StatusNoContent
 	}
-	if !x.audit.Finish(x.ctx, status, code) && audit.IsRefusal(status) {
+	if !x.audit.Finish(x.ctx, status, code) && counted {
 		_, name := routesOf(x.r.URL.Path)
-		x.Trail.Refuse(x.auditLine(cmp.Or(operation, audit.Authenticate), name), status, code)
+		x.Trail.Count(x.auditLine(cmp.Or(operation, audit.Authenticate), name), status, code)
 	}
 }
 
@@ -71,7 +73,7 @@ func (x *exchange) settleAudit(operation, name string, err error) {
 	if err == nil {
 		x.audit.Settle(name, http.StatusOK, "")
 	} else if p := problemOf(err); !x.audit.Settle(name, p.Status, p.Code) && audit.IsRefusal(p.Status) {
-		x.Trail.Refuse(x.auditLine(operation, name), p.Status, p.Code)
+		x.Trail.Count(x.auditLine(operation, name), p.Status, p.Code)
 	}
 }
 

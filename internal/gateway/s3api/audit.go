@@ -6,10 +6,11 @@ import (
 	"fernhill.example/quarry/internal/gateway/audit"
 )
 
-// auditKinds has the name of each route that is no read.
+// auditKinds has the name of each route that needs an admin, or is no read.
 var auditKinds = audit.Kinds(map[audit.Kind]string{
 	audit.Admin:      "create_bucket delete_bucket put_lifecycle delete_lifecycle put_cors delete_cors put_setting delete_setting",
 	audit.Change:     "put copy complete_upload rename delete delete_many",
+	audit.AdminRead:  "get_lifecycle",
 	audit.Unrecorded: "append begin_upload put_part copy_part abort_upload put_tags delete_tags",
 })
 
@@ -38,15 +39,16 @@ func (x *exchange) auditLine(operation, key string) audit.Line {
 
 // finishAudit follows the answer to any request.
 func (x *exchange) finishAudit(operation string, err error) {
-	if x.audit == nil && !audit.IsRefusal(x.status) || operation == "preflight" {
+	counted := audit.IsRefusal(x.status) || auditKinds[operation] == audit.AdminRead
+	if x.audit == nil && !counted || operation == "preflight" {
 		return
 	}
 	code := ""
 	if err != nil {
 		code = problemOf(err).Code
 	}
-	if !x.audit.Finish(x.ctx, x.status, code) && audit.IsRefusal(x.status) {
-		x.Trail.Refuse(x.auditLine(operation, x.key), x.status, code)
+	if !x.audit.Finish(x.ctx, x.status, code) && counted {
+		x.Trail.Count(x.auditLine(operation, x.key), x.status, code)
 	}
 }
 
@@ -55,6 +57,6 @@ func (x *exchange) settleAudit(key string, err error) {
 	if name := x.bucket + "/" + key; err == nil {
 		x.audit.Settle(name, http.StatusOK, "")
 	} else if p := problemOf(err); !x.audit.Settle(name, p.Status, p.Code) && audit.IsRefusal(p.Status) {
-		x.Trail.Refuse(x.auditLine("delete_many", key), p.Status, p.Code)
+		x.Trail.Count(x.auditLine("delete_many", key), p.Status, p.Code)
 	}
 }
