@@ -1795,3 +1795,17 @@ On 32 cores that other work kept at a load of 100 to 600. Once each. The main jo
 | 093f2159 | `test/api` under the race detector, beside both checks | **Failed** in eleven tests. Nine got "overloaded", as commits had waited for over three seconds. Two lacked appends whose clients had hung up, probably for the same reason. It found no race |
 
 The outside checks know nothing yet of zones, indexes or checkpoints. Those have the runs above, and tests of their own.
+
+## The audit trail and mass expiry, by a second model
+
+On 004808e7, the first two rows with [the trail's fixes](audit-trail.md#what-a-second-look-found). Once each, on a busy machine.
+
+| run | result |
+|---|---|
+| The trail turned on while a shard was down and a gateway paused; then 100 s of changes under 27 kills and pauses of gateways, meta nodes and stores | Held: 10,423 changes, each with its first line, and all seals right. Every change got its answer, so this shows nothing about those that get none |
+| Full stores, also across a restart | Held: deletes got 503, and went on once the trail was off |
+| Restores, an expiry on the trail's own file, a shared URL at the wrong port | **Failed,** and mended |
+| ffmpeg's HLS with deletions, three times, and a mount, with the trail on | Held |
+| 150,000 files expire beside 104 live or retained ones | Held: `ls`, `du`, `sync` and a mount of this program and of 87df9c45, a backup, rclone and the AWS CLI each found all 104, through empty pages |
+| 12,000 files expire among meta nodes of both programs, and 50,000 after the upgrade, while meta nodes are killed | Held: just the 144 and 744 live files stayed. A first attempt at the second half made its files too slowly, and was void |
+| `TestSeeds`, 30 from 7158500 and 200 from 7158600 | No seed failed. The second run **failed** as it had no contested repack, a gap that the stores' hedge had opened and that is closed since |
