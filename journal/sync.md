@@ -21,6 +21,9 @@ No command was recursive. S3's tools can copy a tree, but they send a whole log 
 
 A file system's clock moves in ticks, so a file is read only once the tick of its last change has passed. If it has changed by the end of the read, it is read again, and the last bytes of a put are held back until both sums agree.
 
+The ledger may vouch only for bytes that are durable. For a while each file's pages were only written back, to spare it a flush of the disk. A power cut of the folder's disk then left preallocated files full of zeros
+under the same times, and a download called them unchanged. Now the first 256 files of a run are flushed singly, and on ext4 and XFS one sync of the file system serves all others that changed before it.
+
 Two mistakes were found by trying. After a failed comparison, the put used the size from before a rotation, and stored only a beginning of the new file. It now opens the file again.
 And a put changes a file under all its names, so an upload overwrote the link by which someone had kept a rotated log. A listing now has `other_names`, and such a name is replaced by a rename.
 

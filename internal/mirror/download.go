@@ -78,7 +78,7 @@ func (r *run) noteDownload(name string, got *client.Entry, s sum) {
 
 // updateHere adds the tail and the time to a local file that is a beginning of the one in the cluster.
 func (r *run) updateHere(ctx context.Context, s *step) (outcome Outcome, err error) {
-	f, err := openLocal(r.root, s.path)
+	f, err := r.openLocal(s.path)
 	if err != nil {
 		return outcome, errReplace
 	}
@@ -158,7 +158,7 @@ func (r *run) appendHere(ctx context.Context, s *step, f *localFile, common *beg
 // followCopyUp gives a step the new stamp of a file that still has the bytes and the time that were judged.
 // On overlayfs, the first open for writing copies a file to the upper layer, where it has another.
 func (r *run) followCopyUp(ctx context.Context, s *step, f *localFile, judged sum) error {
-	now, err := openLocal(r.root, s.path)
+	now, err := r.openLocal(s.path)
 	if err != nil {
 		return client.ErrChanged
 	}

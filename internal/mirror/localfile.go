@@ -35,8 +35,8 @@ type localFile struct {
 }
 
 // openLocal waits for the tick of the file's last change to pass, as a further change within that would not show.
-func openLocal(root *os.Root, name string) (*localFile, error) {
-	file, err := root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0) // A pipe may have taken its place.
+func (r *run) openLocal(name string) (*localFile, error) {
+	file, err := r.root.OpenFile(name, os.O_RDONLY|unix.O_NONBLOCK, 0) // A pipe may have taken its place.
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +51,7 @@ func openLocal(root *os.Root, name string) (*localFile, error) {
 	if wait := time.Until(f.Changed.Time().Add(tick)); wait < 2*tick { // Any more is a file server's clock.
 		time.Sleep(wait)
 	}
-	f.watched = writeBack(file)
+	f.watched = r.flushes.writeBack(file, f.Changed.Time().Add(tick))
 	return f, nil
 }
 

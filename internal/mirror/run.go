@@ -39,6 +39,7 @@ type run struct {
 	preview   bool
 	batcher   *client.Batcher
 	openFiles *semaphore.Weighted
+	flushes   flushes
 
 	mu     sync.Mutex
 	failed bool

@@ -37,7 +37,7 @@ func (r *run) upload(ctx context.Context, s step, attempt int) (Outcome, error) 
 		return Outcome{}, err
 	}
 	defer r.openFiles.Release(1)
-	f, err := openLocal(r.root, s.path)
+	f, err := r.openLocal(s.path)
 	if err != nil {
 		return Outcome{}, err
 	}
@@ -124,7 +124,7 @@ func (r *run) readSmall(ctx context.Context, name string) (f *localFile, data []
 		return nil, nil, s, err
 	}
 	defer r.openFiles.Release(1)
-	if f, err = openLocal(r.root, name); err != nil {
+	if f, err = r.openLocal(name); err != nil {
 		return nil, nil, s, err
 	}
 	defer f.close()
