@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"io"
 	"maps"
-	"math"
 	"slices"
 	"strings"
 
@@ -41,6 +40,8 @@ type Stall struct {
 
 const (
 	wholePhase, latePhase, gatewayPhase, storePhase = "append", "driver late", "gateway", "store"
+	heldPhase                                       = "no connection"
+	writtenGauge, freedGauge                        = "written MB/s", "freed MB/s"
 	cpuGauge, stolenGauge, queuedGauge              = "cores", "stolen", "queued %"
 	// shownStalls, and shownSigns for each, fit a screen.
 	shownStalls, shownSigns = 12, 6
@@ -55,6 +56,7 @@ type phase struct {
 
 var phases = []phase{
 	{name: wholePhase},
+	{name: heldPhase, depth: 1},
 	{name: latePhase, depth: 1},
 	{name: gatewayPhase, depth: 1},
 	{name: metrics.Gather.String(), depth: 2},
@@ -109,7 +111,8 @@ var nodeColumns = []nodeColumn{
 	{"stopped ms/s", []string{"go_sched_pauses_total_gc_seconds", "go_sched_pauses_total_other_seconds"}, perSecond(1e-3), 3},
 	{"faults/s", []string{"quarry_node_page_faults_total"}, perSecond(1), 3000},
 	{"fsync ms", []string{"quarry_disk_sync_duration_seconds"}, meanTime, 0.7},
-	{"written MB/s", []string{"quarry_disk_written_bytes_total"}, perSecond(1e6), 20},
+	{writtenGauge, []string{"quarry_disk_written_bytes_total"}, perSecond(1e6), 40},
+	{freedGauge, nil, perSecond(1e6), 100},
 }
 
 // breakDown needs the report's timeline.
@@ -187,7 +190,7 @@ func (stall *Stall) explain(scrapes, seconds []scrape) {
 	}
 	for i, least := 1, max(rise(0)/8, 0.5); i < len(phases); i++ {
 		if own := rise(i); own >= least {
-			stall.Phases = append(stall.Phases, fmt.Sprintf("%s +%.0f", phases[i].name, math.Ceil(own)))
+			stall.Phases = append(stall.Phases, fmt.Sprintf("%s +%.0f", phases[i].name, own))
 		}
 	}
 	strength := map[string]float64{}

@@ -20,6 +20,8 @@ const (
 	DriverThreads = 10
 	// DriverGCPercent spends memory on fewer collections, each of which makes requests late.
 	DriverGCPercent = 400
+	// DriverHeapBytes is about what a heavy load takes. In small pages, its first second would go to faults.
+	DriverHeapBytes = 1 << 30
 	// Connections is the usual bound on an open loop's requests in flight. Beyond it
 	// requests wait in the schedule, and their latency runs.
 	Connections = 8192
@@ -62,6 +64,7 @@ func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration,
 		<-inFlight
 		m.record(t.due, answered, lateness, err)
 	})
+	senders.MostIdle = m.connections
 	defer senders.Stop()
 	// Until heldUntil the cluster kept the driver waiting; later delay is the driver's own.
 	var heldUntil time.Time
@@ -90,6 +93,7 @@ func (m *meter) offer(ctx context.Context, rate float64, duration time.Duration,
 		ready := due
 		if heldUntil.After(due) {
 			ready = heldUntil
+			m.heldNanos.Add(int64(ready.Sub(due)))
 		}
 		senders.Start(turn{due, ready})
 	}

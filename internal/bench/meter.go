@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -43,6 +44,9 @@ type meter struct {
 	connections int
 	pace        func(elapsedSeconds float64) float64
 	highestPace float64
+
+	// heldNanos sums up how long requests have waited for one of those connections.
+	heldNanos atomic.Int64
 
 	mu       task.BriefMutex
 	seconds  []*counts
@@ -113,10 +117,10 @@ func (m *meter) record(due, answered time.Time, lateness time.Duration, err erro
 	m.lateness.add(lateness)
 }
 
-func (m *meter) tallies() (waited, late tally) {
+func (m *meter) tallies() (waited, late, held tally) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	return m.waited, m.late
+	return m.waited, m.late, tally{sum: time.Duration(m.heldNanos.Load()).Seconds(), count: m.waited.count}
 }
 
 func (m *meter) countAnswer(elapsed time.Duration) {

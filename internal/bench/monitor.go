@@ -48,7 +48,7 @@ func (u *usage) samplePause() time.Duration {
 func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 	used := newUsage()
 	start, driverBefore, stolenBefore := time.Now(), processCPU(), stolenCPU()
-	diskBefore := s.diskWrites()
+	diskBefore, _ := s.diskTraffic()
 	sample := func() {
 		if now, err := s.status(); err == nil { // a fault leaves a gap
 			used.add(time.Since(start), now)
@@ -61,7 +61,8 @@ func (s *session) monitor(ctx context.Context) (stop func() *usage) {
 		}
 		sample()
 		used.driverCPU = processCPU() - driverBefore
-		used.diskBytes = s.diskWrites() - diskBefore
+		diskAfter, _ := s.diskTraffic()
+		used.diskBytes = diskAfter - diskBefore
 		used.stolenCores = float64(stolenCPU()-stolenBefore) / float64(time.Since(start))
 	})
 	return func() *usage {

@@ -102,8 +102,10 @@ func (s *session) watch(ctx context.Context, appends *meter) (stop func() []scra
 		defer web.CloseIdleConnections()
 		for pause := time.Duration(0); sleep(ctx, pause) == nil; pause = time.Second - time.Since(appends.start)%time.Second {
 			now := scrape{time.Since(appends.start).Seconds(), map[gauge]tally{}}
-			now.tallies[gauge{driverNode, wholePhase}], now.tallies[gauge{driverNode, latePhase}] = appends.tallies()
+			now.tallies[gauge{driverNode, wholePhase}], now.tallies[gauge{driverNode, latePhase}], now.tallies[gauge{driverNode, heldPhase}] = appends.tallies()
 			now.addMachine()
+			written, freed := s.diskTraffic()
+			now.tallies[gauge{machineNode, writtenGauge}], now.tallies[gauge{machineNode, freedGauge}] = tally{sum: float64(written)}, tally{sum: float64(freed)}
 			families, _ := own.Gather() // It returns what it could gather.
 			now.add(driverNode, families)
 			now.addNodes(web, s.Cluster.Nodes)

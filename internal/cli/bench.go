@@ -97,6 +97,7 @@ func beginBench(cmd *cobra.Command) (context.Context, context.CancelFunc) {
 	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), bench.DriverThreads))
 	debug.SetGCPercent(bench.DriverGCPercent)
 	task.ReserveDescriptors()
+	task.PreferHugePages(bench.DriverHeapBytes)
 	ctx, stop := untilSignal(cmd.Context())
 	context.AfterFunc(ctx, stop) // a second signal skips the cleaning up
 	return ctx, stop

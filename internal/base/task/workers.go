@@ -2,11 +2,14 @@ package task
 
 import "sync"
 
-const maxIdleWorkers = 2048
+const usualIdleWorkers = 2048
 
 // Workers serves jobs on goroutines that it reuses, the last used first: a new
 // goroutine would have to grow its stack again for every job. It does not run under the simulation.
 type Workers[Job any] struct {
+	// MostIdle may be set before the first job, by an owner with thousands of them at a time.
+	MostIdle int
+
 	serve   func(Job)
 	running sync.WaitGroup
 
@@ -48,7 +51,7 @@ func (w *Workers[Job]) spawn(first Job) {
 func (w *Workers[Job]) park(next chan Job) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.stopped || len(w.idle) == maxIdleWorkers {
+	if w.stopped || len(w.idle) >= max(usualIdleWorkers, w.MostIdle) {
 		close(next)
 		return
 	}
