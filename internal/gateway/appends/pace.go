@@ -17,6 +17,9 @@ const (
 	// It goes on rising, more slowly, up to longestPace at heavyLoad.
 	heavyLoad   = 60_000
 	longestPace = 5 * time.Millisecond
+	// A batch of fullBatch requests has shared those costs enough. In a larger one each would only wait longer for the
+	// others, at every step. So the pace falls again, down to finestGrid (journal/where-the-time-goes.md).
+	fullBatch = 256
 	// With several gateways, batches leave on a common grid of the clock, from finestGrid up to longestPace.
 	finestGrid = longestPace / 4
 	// paceMemory is how long the load is averaged over, and how long a crowd is remembered at least.
@@ -81,6 +84,9 @@ func (p *pacer) pace(requests int) time.Duration {
 		p.crowdedUntil.Store(int64(now + crowdedFor))
 	}
 	pace := p.at(load, p.writeTime.Value())
+	if p.requestsPerSecond*pace.Seconds() > fullBatch {
+		pace = max(time.Duration(fullBatch/p.requestsPerSecond*float64(time.Second)), finestGrid)
+	}
 	grid := gridFor(pace)
 	if p.gateways() <= 1 && load >= crowdedLoad { // It has nobody to meet, but reads and repacks can share its rounds if the leader knows their beat.
 		p.grid.Store(int64(pace))
