@@ -19,6 +19,8 @@ const (
 	lengthBytes, checksumBytes = 4, 8
 	// ioBytes are written, or read in order, at once.
 	ioBytes = 256 << 10
+	// The log's fsyncs queue behind whatever the disk has been given, so that is never more than sliceBytes.
+	sliceBytes = 2 * ioBytes
 )
 
 // ErrDamaged means that a file is not what the store says.
@@ -74,12 +76,10 @@ func (f *File) Flush() error {
 	if _, err := f.file.WriteAt(f.unwritten, offset); err != nil {
 		return fmt.Errorf("write %s: %w", f.name, err)
 	}
-	// A large file that is left to its fsync would hold up those of the log.
-	if early, ok := f.file.(disk.EarlyWriter); ok {
-		early.StartWriting(offset, int64(len(f.unwritten)))
+	if f.unwritten = f.unwritten[:0]; offset/sliceBytes == f.bytes/sliceBytes {
+		return nil
 	}
-	f.unwritten = f.unwritten[:0]
-	return nil
+	return f.file.Sync()
 }
 
 func (f *File) sync() error {

@@ -101,7 +101,7 @@ func (h *Host) runCheckpoints(ctx context.Context) {
 		for _, g := range groups {
 			hurry := func() { h.appliers.hurry(ctx, g.applier) }
 			hurry() // What the store lacks must be copied into the next segment.
-			g.applier.buffer.drain(hurry)
+			h.drainSparingly(ctx, g.applier.buffer, hurry)
 		}
 		stored := make([]uint64, len(groups))
 		for i, g := range groups {
@@ -114,6 +114,15 @@ func (h *Host) runCheckpoints(ctx context.Context) {
 		}
 		h.wal.Stretch(h.stretchedSegmentBytes())
 		h.wal.Rotate()
+	}
+}
+
+// drainSparingly follows a large drain with a rest, in which the commits have the disk and the cores to themselves.
+func (h *Host) drainSparingly(ctx context.Context, buffer *replicaBuffer, closeBatch func()) {
+	const largeBytes, restFactor, longestRest = 1 << 20, 2, 100 * time.Millisecond
+	began, large := h.rt.Elapsed(), buffer.bytes()+buffer.backlog().Rewritten >= largeBytes
+	if buffer.drain(closeBatch); large {
+		task.Sleep(ctx, h.rt, min(restFactor*(h.rt.Elapsed()-began), longestRest))
 	}
 }
 
