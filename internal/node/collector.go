@@ -39,8 +39,8 @@ func (g *heapGoal) next(s heapState) (headroomBytes float64) {
 		mostHeadroomBytes = 3 << 29
 		// A collection delays requests for 20 ms or more, which must be seldom enough for their p99.
 		secondsBetweenCollections = 6
-		// The runtime returns memory from 95 % of the limit on, and counts its own tables too.
-		usableShare = 0.88
+		// The runtime returns memory from 95 % of the limit on, and counts its own tables and the gaps between objects too.
+		usableShare = 0.8
 		halfLife    = time.Minute
 	)
 	headroom, least := s.liveBytes/2, s.liveBytes/2 // A small heap without many stacks is mostly buffers.

@@ -19,7 +19,7 @@ func TestTheHeapsGoalNeverMakesTheRuntimeReturnMemoryUnderASteadyLoad(t *testing
 		s := heapState{at: time.Duration(second) * time.Second, limitBytes: limit, cost: 0.3 * random.Float64()}
 		s.liveBytes, s.garbagePerSecond = float64(500+random.IntN(300))*mib, float64(20+random.IntN(200))*mib
 		headroom := goal.next(s)
-		if now := s.liveBytes + headroom; now < 0.95*before || now > 0.9*limit || headroom < 4*s.garbagePerSecond {
+		if now := s.liveBytes + headroom; now < 0.95*before || now > 0.85*limit || headroom < 3*s.garbagePerSecond {
 			t.Fatalf("second %d: the goal went from %.0f to %.0f MiB with %+v", second, before/mib, now/mib, s)
 		}
 		before = s.liveBytes + headroom

@@ -91,6 +91,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {
 		n.always(func(ctx context.Context) { paceCollector(ctx, n.Runtime, admission.Connections) })
+		n.always(func(ctx context.Context) { paceTimers(ctx, n.Runtime, n.slow) })
 	}
 	if c.Role == config.Gateway {
 		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime) })

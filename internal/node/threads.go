@@ -93,9 +93,13 @@ type effort struct {
 }
 
 func readEffort(rt task.Runtime) effort {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
-	e := effort{at: rt.Elapsed(), cpu: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	e := effort{at: rt.Elapsed(), cpu: processCPU()}
 	e.waits, e.longWaits = task.ThreadWaitsOver(crowdedWait)
 	return e
+}
+
+func processCPU() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

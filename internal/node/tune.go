@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"os"
 	"runtime"
 	"time"
@@ -14,6 +15,44 @@ import (
 // is a quarter of a node's CPU. The price is that timers are late by up to this much, and that a goroutine
 // in a system call keeps its place among the GOMAXPROCS for twice as long as this.
 const timerSlack = time.Millisecond
+
+// busyTimerSlack takes its place under a heavy load, where that makes an append's wait a tenth shorter (journal/where-the-time-goes.md).
+const busyTimerSlack = 50 * time.Microsecond
+
+// busyness tells a heavy load from a light one, by the cores that a process has lately used.
+type busyness struct {
+	cores float64
+	busy  bool
+}
+
+// sample takes in one second's cores. A load in between changes nothing, and a pause of some seconds neither.
+func (b *busyness) sample(cores float64) (busy bool) {
+	const busyCores, calmCores, memory = 0.8, 0.4, 8
+	if cores > b.cores {
+		b.cores += (cores - b.cores) / 2
+	} else {
+		b.cores += (cores - b.cores) / memory
+	}
+	b.busy = b.cores >= busyCores || b.busy && b.cores > calmCores
+	return b.busy
+}
+
+// paceTimers has the timers' slack follow the load. A change stops the world until each thread has
+// left its system call, so none is made while the node's disk may hang.
+func paceTimers(ctx context.Context, rt task.Runtime, slow func() bool) {
+	var load busyness
+	slack, at, cpu := timerSlack, rt.Elapsed(), processCPU()
+	for task.Sleep(ctx, rt, task.ToGrain(rt, time.Second)) {
+		wanted, now, nowCPU := timerSlack, rt.Elapsed(), processCPU()
+		if load.sample(float64(nowCPU-cpu) / float64(now-at)) {
+			wanted = busyTimerSlack
+		}
+		if at, cpu = now, nowCPU; wanted != slack && !slow() {
+			slack = wanted
+			task.SetTimerSlack(slack)
+		}
+	}
+}
 
 // tuneRuntime fits Go's runtime to a role, unless the environment already does.
 // The result must be kept alive.
@@ -45,7 +84,7 @@ func tuneRuntime(role config.Role) (ballast []byte) {
 		ballast = make([]byte, 64<<20)
 	}
 	// A busy meta node's heap grows to about 2 GiB, and the large tables that come last need huge pages most.
-	if heapBytes := map[config.Role]int{config.Gateway: 3 << 29, config.Meta: 3 << 30}[role]; heapBytes > 0 {
+	if heapBytes := map[config.Role]int{config.Gateway: 3 << 29, config.Meta: 3 << 30, config.Repacker: 1 << 30}[role]; heapBytes > 0 {
 		task.PreferHugePages(heapBytes)
 	}
 	return ballast
