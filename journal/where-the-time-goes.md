@@ -1,0 +1,104 @@
+# Where an append's time goes
+
+`quarry bench appends` now [prints this table itself](../docs/performance.md#where-the-time-goes), from histograms that take one reading for a batch. All runs are on virtual machines with 32 vCPUs of an AMD EPYC and one disk.
+A run whose host withheld over one core on average is **void**. Times are in ms.
+
+## The main job at full size
+
+    scripts/bench.sh appends --rate 95000 --duration 5m
+
+That **settled**, in one run, with ten cores for the driver: p50 14.3, p99 48.4, no failure, 0.17 cores stolen. In 19 of its 30 stretches of ten seconds the p99 was 35 or less.
+The build had six staging workers, where three were kept. **The aim of 150,000 is missed.**
+
+| | measured | the limit | how that was counted |
+|---|--:|--:|---|
+| the typical append | 14.3 | about 2.5 | two fsyncs in turn, of the probe's 1.0 each, and an estimated 0.5 for six hops on loopback |
+| servers' CPU an append, µs | 152 | about 47 | bare programs took 16 for the gateway's work, 12 for the repacker's and 10 for the meta nodes'; the stores' 9 is an estimate |
+| appends a second | 95,000 | 250,000 | the driver's ten cores at 40 µs. The servers' 22 would carry 470,000 at 47 µs |
+
+| phase | mean | typical | slowest 1 % | the mean before, at 100,000 |
+|---|--:|--:|--:|--:|
+| **the append** | **16.2** | **14.3** | **48.4** | **25.6** |
+| the driver: no connection free; late | 0.2; 1.0 | | | among the sockets; 0.9 |
+| sockets, and waiting to be read, both ways | 2.3 | | | 4.2 |
+| gathering a batch | 1.6 | 1.6 | 4.6 | 3.0 |
+| staging | 3.7 | 3.1 | 12.9 | 5.4 |
+| … one store's write and fsync | 1.7 | 1.3 | 7.0 | 2.1 |
+| a place for the commit | 0.1 | | 0.5 | 0.5 |
+| the commit | 6.2 | 5.3 | 22.8 | 9.8 |
+| … waiting for a round | 0.6 | 0.3 | 5.4 | 0.6 |
+| … logs and applying | 3.7 | 3.2 | 12.0 | 5.4 |
+| … of which applying | 1.0 | 0.8 | 4.9 | 2.1 |
+| … witnesses, after that | 0.5 | 0.3 | 5.3 | 0.6 |
+| … the call, and its slowest shard | 1.5 | | | 3.3 |
+| the answer, and the rest in the gateway | 1.0 | | | 1.9 |
+
+| node | cores computing | of which collecting | a goroutine's wait for a thread | fsync | written, MB/s |
+|---|--:|--:|--:|--:|--:|
+| gateway | 5.8 | 0.01 | 0.03 | | |
+| the leader; a follower | 2.75; 1.0 | 0.06; 0.03 | 0.03 | 0.8; 0.9 | 9 each, to the log |
+| one of four stores | 0.5 | 0.01 | 0.03 | 1.3 | 41 |
+| repacker | 1.5 | 0.03 | 0.05 | | |
+| driver | 3.7 | 0.01 | 0.11 | | |
+| the machine | 16 of 32 | | | | 274, and 58 discarded |
+
+So half the machine idles, and an append waits: about 2.5 for fsyncs, 1.6 for its batch, and the rest for hand-overs and for the work on the others in its batch. Some thread waited for a core during 23 % of the busy time.
+Sending goes over loopback, and counts as computing. It was not measured apart.
+
+**Why the last were last.** The run had 17 stalls, of which the report explained twelve.
+
+| stalls | their p99 | what the report showed |
+|---|--:|---|
+| seconds 156 and 207; 138, 184, 255 and 278 | 256, 206; 67 to 120 | commits waited for places, though the leader's phases hardly grew. In one the leader had 44,000 page faults, and in one all meta nodes took a core more, as at a checkpoint |
+| 11, 28, 32 | 55 to 107 | the host withheld 2 to 4 cores |
+| 0 | 152 | the first append of each connection, first slabs, cold heaps |
+| 42, 47 | 60, 64 | collections beside a wave of repacks |
+
+## What each change gained
+
+The largest cause has [an entry of its own](the-stalls-of-a-full-heap.md).
+
+Runs of 24 s with one setting each showed nothing: their median followed the host, from 16 to 30. So nine settings were drawn afresh for each second of one run, and the logarithm of each second's
+percentiles was regressed on them ([the patch](knobs-by-the-second.patch)). The figures are the change in per cent.
+
+| | 110,000 a second: p50 | p99 | 50,000: p50 | p99 | |
+|---|--:|--:|--:|--:|---|
+| standard error | 1.6 | 3.7 | 1.7 | 4.7 | |
+| timers' slack of 50 µs, not 1 ms | **-8.6** | -8.8 | **-11.4** | -14.9 | kept, for a gateway or meta node from 0.8 cores on. It was timed in all roles |
+| batches of 256, not 1,000 | **-9.8** | +4.0 | -4.8 | -4.4 | kept, with eight places for each shard's commits |
+| half of either | 0.0 | +1.6 | **-8.7** | +3.8 | not kept: at 50,000 it doubles the batches, and their CPU |
+| scheduler slices of 0.2 ms for meta nodes and stores | -2.8 | -2.9 | -2.2 | -2.7 | |
+| the repacker as `SCHED_BATCH` | -1.2 | +0.7 | -2.8 | +2.2 | |
+| a further applier only before 16 kB | +2.4 | +2.1 | +0.6 | +8.2 | |
+| a call answers 1 ms after three quarters of its shards | +0.7 | +3.7 | -3.8 | +1.0 | |
+| four rounds at once | +0.8 | +4.3 | +0.6 | +2.3 | |
+| 16 threads in the gateway | 0.0 | -1.5 | +3.6 | +15.2 | |
+
+Not timed alone: a checkpoint syncs each 512 KiB of its side files and rests between shards, since the stores' fsyncs took two to three times as long in some stalls; and the driver keeps
+its senders and has huge pages, which ended its 60,000 faults in the first second, but not that second's stall. Six staging workers made batches leave sooner than their pace allows, and failed the test of that.
+
+*Wrong guess:* that the kernel's scheduler was to blame. One run with short slices had the best figures of all, and also the quietest host.
+
+## The other runs
+
+All but the last were `--quick`, most with settings for trial. The first two rows had none of the changes, and the third only the heap's.
+
+| rate; seconds | p99 (stolen) |
+|---|---|
+| 80,000; 30 and 130,000; 30 | 155 (0.27); 74 (0.02) |
+| 100,000; 120 | 87 (0.09); 42 with ample memory (0.02) |
+| 120,000; 100 and 130,000; 20 | 113 (0.01); 125 to 147, mostly from the first second (0.03); six void, all of which fell behind (4 to 13) |
+| 130,000; 60 | 112 (0.24), 119 (0.42), and 56 with ten cores for the driver and 16 threads (0.03); one void of 20 s (1.35) |
+| 150,000; 40 | 102, with a median of 20 to 26 (0.02) |
+| 120,000; 24 | 77 to 301 in eight (0.03 to 0.8); five void (1.2 to 4.5), in two of which over 40,000 appends failed |
+| 50,000; 80 and 110,000; 190, with drawn settings | 104, from a first second in which the disk wrote 1.2 GB (0.12); 70 (0.03) |
+| 110,000; 30 | 225 (0.07) |
+| 110,000; five minutes | void: 1,688, and 592,213 of 33 million requests failed (1.33) |
+
+## What stands in the way
+
+1. **Stalls of up to 250 ms in which commits wait for places.** They took most of the 1 % in the settled run. Their cause is not known. One suspect is a new layer of the receipts' index: up to 16 MB, first touched by its shard's applier.
+   The phases are weighted by writes, so a pause that holds up only the few in flight shows in `queue` and not in its own phase. The longest time of each phase would name it.
+2. **A stall feeds itself.** With all 8,192 connections in use the gateway's time doubles, to 45 to 50 ms, and an append takes a quarter more CPU. So little is left for catching up: in the void run, the load at 110,000 stayed behind for 40 s.
+3. **The gateway's 62 µs,** four times its floor. Near 22 busy vCPUs every phase grows.
+4. **The host.** Even 0.3 stolen cores go with a p99 twice as long, and stealing comes in spells of minutes.
