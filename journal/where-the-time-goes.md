@@ -7,7 +7,7 @@ A run whose host withheld over one core on average is **void**. Times are in ms.
 
     scripts/bench.sh appends --rate 95000 --duration 5m
 
-That **settled**, in one run, with ten cores for the driver: p50 14.3, p99 48.4, no failure, 0.17 cores stolen. In 19 of its 30 stretches of ten seconds the p99 was 35 or less.
+That **settled**, in one run, with ten cores for the driver: p50 14.3, p99 48.4, no failure, 0.17 cores stolen. In 20 of its 30 stretches of ten seconds the p99 was under 36.
 The build had six staging workers, where three were kept. **The aim of 150,000 is missed.**
 
 | | measured | the limit | how that was counted |
@@ -99,6 +99,7 @@ All but the last were `--quick`, most with settings for trial. The first two row
 
 1. **Stalls of up to 250 ms in which commits wait for places.** They took most of the 1 % in the settled run. Their cause is not known. One suspect is a new layer of the receipts' index: up to 16 MB, first touched by its shard's applier.
    The phases are weighted by writes, so a pause that holds up only the few in flight shows in `queue` and not in its own phase. The longest time of each phase would name it.
-2. **A stall feeds itself.** With all 8,192 connections in use the gateway's time doubles, to 45 to 50 ms, and an append takes a quarter more CPU. So little is left for catching up: in the void run, the load at 110,000 stayed behind for 40 s.
+2. **A stall feeds itself.** With all 8,192 connections in use the gateway's time was 45 to 50 ms or more, which leaves little for catching up: in the void run, the load at 110,000 stayed behind for 40 s.
+   The host stole cores in all such runs, so the two are not told apart.
 3. **The gateway's 62 µs,** four times its floor. Near 22 busy vCPUs every phase grows.
 4. **The host.** Even 0.3 stolen cores go with a p99 twice as long, and stealing comes in spells of minutes.

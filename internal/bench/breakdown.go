@@ -36,6 +36,8 @@ type Stall struct {
 	P99     float64  `json:"p99_ms"`
 	Phases  []string `json:"phases"`
 	Signs   []string `json:"signs"`
+	// Slow are the measured phases that took any write over the bound. A pause holds up few where it happens, and many before that.
+	Slow []string `json:"slow"`
 }
 
 const (
@@ -193,6 +195,11 @@ func (stall *Stall) explain(scrapes, seconds []scrape) {
 			stall.Phases = append(stall.Phases, fmt.Sprintf("%s +%.0f", phases[i].name, own))
 		}
 	}
+	for _, p := range phases {
+		if longest := worst.all(p.name).percentile(100); longest > milliseconds(appendP99Bound)+1 {
+			stall.Slow = append(stall.Slow, fmt.Sprintf("%s <%.0f", p.name, longest))
+		}
+	}
 	strength := map[string]float64{}
 	worst.eachFigure(func(node string, column nodeColumn, value func(scrape) float64) {
 		if now, before := value(worst), usual(value); now-before >= max(column.notable, before/4) {
@@ -238,9 +245,10 @@ func (b *Breakdown) describe(out io.Writer) {
 	}
 	fmt.Fprint(out, "\n\n")
 	if len(b.Stalls) > 0 {
-		fmt.Fprintf(out, "%d stalls. The worst, with the ms that they added to each phase's mean, and what differed from a usual second:\n", len(b.Stalls))
+		fmt.Fprintf(out, "%d stalls. The worst, with the ms that they added to each phase's mean, the longest times, and what differed from a usual second:\n", len(b.Stalls))
 	}
 	for _, s := range b.Stalls[:min(len(b.Stalls), shownStalls)] {
-		fmt.Fprintf(out, "second %d, for %d s, p99 %.0f ms: %s; %s\n", s.Second, s.Seconds, s.P99, strings.Join(s.Phases, ", "), strings.Join(s.Signs, ", "))
+		fmt.Fprintf(out, "second %d, for %d s, p99 %.0f ms: %s; %s; %s\n", s.Second, s.Seconds, s.P99,
+			strings.Join(s.Phases, ", "), strings.Join(s.Slow, ", "), strings.Join(s.Signs, ", "))
 	}
 }
