@@ -8,7 +8,7 @@ A run whose host withheld over one core on average is **void**. Times are in ms.
     scripts/bench.sh appends --rate 95000 --duration 5m
 
 That **settled**, in one run, with ten cores for the driver: p50 14.3, p99 48.4, no failure, 0.17 cores stolen. In 20 of its 30 stretches of ten seconds the p99 was under 36.
-The build had six staging workers, where three were kept. **The aim of 150,000 is missed.**
+The build had six staging workers, where three were kept. With three, one such run at 100,000 **missed**: p50 15.9, p99 74.8, no failure, 0.14 stolen. **The aim of 150,000 is missed.**
 
 | | measured | the limit | how that was counted |
 |---|--:|--:|---|
@@ -92,13 +92,14 @@ All but the last were `--quick`, most with settings for trial. The first two row
 | 150,000; 40 | 102, with a median of 20 to 26 (0.02) |
 | 120,000; 24 | 77 to 301 in eight (0.03 to 0.8); five void (1.2 to 4.5), in two of which over 40,000 appends failed |
 | 50,000; 80 and 110,000; 190, with drawn settings | 104, from a first second in which the disk wrote 1.2 GB (0.12); 70 (0.03) |
-| 110,000; 30 | 225 (0.07) |
+| 110,000; 30 and 100,000; 15 | 225 (0.07); 232 (0.17). Each was its machine's first run |
 | 110,000; five minutes | void: 1,688, and 592,213 of 33 million requests failed (1.33) |
 
 ## What stands in the way
 
-1. **Stalls of up to 250 ms in which commits wait for places.** They took most of the 1 % in the settled run. Their cause is not known. One suspect is a new layer of the receipts' index: up to 16 MB, first touched by its shard's applier.
-   The phases are weighted by writes, so a pause that holds up only the few in flight shows in `queue` and not in its own phase. The longest time of each phase would name it.
+1. **The leader pauses for 100 to 250 ms,** about once a minute, and commits then wait for places. That took most of the 1 % in the settled run. The means hid where, so the report now names each phase that was slow for any write.
+   In the run at 100,000, five of the twelve worst stalls had an entry over 100 ms in `log`, and three of those in `apply`. All five came with a collection in a meta node, and two with 20,000 page faults or more in the leader.
+   No store was that slow. **Why the applier waits is not known.** Suspects are a collection's assists, a heap that grows, and a new layer of the receipts' index, of up to 16 MB. A trace of the leader would tell.
 2. **A stall feeds itself.** With all 8,192 connections in use the gateway's time was 45 to 50 ms or more, which leaves little for catching up: in the void run, the load at 110,000 stayed behind for 40 s.
    The host stole cores in all such runs, so the two are not told apart.
 3. **The gateway's 62 µs,** four times its floor. Near 22 busy vCPUs every phase grows.
