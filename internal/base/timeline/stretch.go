@@ -52,7 +52,9 @@ func (s Stretch) Take(u *Update) Stretch {
 	told, checked := u.Stretch(), s.Point != nil && s.Point.EqualVT(u.Checked)
 	switch last := s.LastIndex(); {
 	case !s.Point.SharesTerm(u.Latest):
-		if s.Point == nil && u.Refill || checked && u.Latest.IsAfter(s.Point) {
+		// No log goes back to an earlier term. Such a point is from before its sender started again, and checked the store's.
+		forked := u.Latest.GetTerm() < s.Point.GetTerm() && u.Latest.GetRecoveries() == s.Point.GetRecoveries()
+		if s.Point == nil && u.Refill || checked && u.Latest.IsAfter(s.Point) && !forked {
 			return told
 		}
 	case told.LastIndex() < last: // It was overtaken, or only moves the point.

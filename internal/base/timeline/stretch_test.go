@@ -31,6 +31,7 @@ func TestAStoreGivesUpOnlyWhatTheLeaderHasSentAgainOrChecked(t *testing.T) {
 		"a fork that a quorum has":         {told: stretch(2, 12, 121, 131), want: stretch(2, 12, 121, 131), checked: own.Point, tail: own.Tail()},
 		"a gap":                            {told: stretch(2, 20, 200), want: own, checked: own.Point},
 		"a gap that was checked":           {told: stretch(2, 20, 200), want: stretch(2, 20, 200), checked: own.Point, tail: own.Tail()},
+		"an earlier term":                  {told: stretch(1, 20, 200), want: own, checked: own.Point, tail: own.Tail()},
 		"a later term":                     {told: stretch(3, 11, 111, 121), want: stretch(3, 11, 111, 121), checked: own.Point},
 		"a later term that checks nothing": {told: stretch(3, 11, 111, 121), want: own},
 	} {

@@ -162,9 +162,14 @@ func (c *Client) EachShard(work func(shard uint32) error) error {
 func (c *Client) adopt(newer *roster.Roster) {
 	c.adopting.Lock()
 	defer c.adopting.Unlock()
-	if known := c.Roster(); newer.GetVersion() > known.Version && newer.EditedAt >= known.EditedAt { // See lostroster.go.
+	if follows(newer, c.Roster()) {
 		c.replaceRoster(newer)
 	}
+}
+
+// follows reports whether a roster, which may be nil, may take a known one's place. See lostroster.go.
+func follows(next, known *roster.Roster) bool {
+	return next.GetVersion() > known.Version && next.EditedAt >= known.EditedAt
 }
 
 // replaceRoster needs c.adopting.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -149,40 +150,7 @@ func sendTo(c *rig.Cluster, node, route string, request rpc.Message) *meta.Respo
 func TestAnEditThatTheRootGroupHasDroppedIsNotLent(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
-		creates := func(bucket string) func() bool {
-			return func() bool {
-				_, err := c.Meta.ChangeRoster(context.Background(), putRules(bucket))
-				return err == nil
-			}
-		}
-		c.Check(creates("old")(), "no edit")
-		c.Sleep(3 * time.Second)
-		leader := c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[roster.RootGroup].Replicas[0]).Name
-		others := slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == leader })
-		ignorant, forgetful := others[0], others[1]
-		c.Cut(ignorant, forgetful)
-		c.Cut(forgetful, ignorant)
-		revert := c.SnapshotMachine(forgetful)
-		c.Sleep(3 * time.Second)
-		c.Check(creates("witnessed")(), "no edit")                               // Or the next edit would first tell the stores of the restart.
-		c.Carry = func(_ context.Context, _ string, message rpc.Message) error { // An edit is made only if the stores can be asked.
-			if _, tells := message.(*timeline.Updates); tells {
-				return rpc.ErrNotSent
-			}
-			return nil
-		}
-		c.Isolate(ignorant)
-		sendTo(c, leader, "meta.propose", &meta.ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(putRules("dropped"))})
-		c.Until("the edit", 3*time.Second, func() bool { return c.Assembled(leader).Meta.Roster().HasBucket("dropped") })
-
-		c.Processes[leader].Pause()
-		revert()
-		c.Carry = nil
-		c.Heal()
-		c.Isolate(leader)
-		for i := range 3 {
-			c.Until("a new leader", time.Minute, creates(fmt.Sprint("new-", i)))
-		}
+		leader, others := dropRosterEdits(c, 1, 3)
 		c.Heal()
 		for _, name := range others {
 			c.Cut(leader, name)
@@ -190,16 +158,14 @@ func TestAnEditThatTheRootGroupHasDroppedIsNotLent(t *testing.T) {
 		}
 		c.Processes[leader].Resume()
 		for range 10 {
-			lent, target := &meta.Response{}, c.Meta.Roster().Node(leader).Target()
-			err := c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: "meta.known_roster"}, &meta.RosterRequest{}, lent)
-			c.Check(err != nil || !lent.Roster.HasBucket("dropped"), "a gateway was lent a bucket that the root group has dropped")
+			checkLoan(c, leader)
 			c.Sleep(time.Second)
 		}
 		c.Check(!c.Meta.Roster().HasBucket("dropped"), "the edit was not dropped")
 		c.Check(!c.Assembled(leader).Meta.CachedRoster().HasBucket("dropped"), "the old leader keeps the dropped edit for its next start")
 		c.Heal()
 		c.Sleep(2 * time.Second)
-		c.Until("the root group to go on", time.Minute, creates("last"))
+		c.Until("the root group to go on", time.Minute, creates(c, "last"))
 		c.Sleep(15 * time.Second)
 		for _, name := range allMetas {
 			c.Check(!c.Assembled(name).Meta.Roster().HasBucket("dropped") && c.Assembled(name).Meta.Roster().HasBucket("last"), "%s has the wrong roster", name)
@@ -253,4 +219,120 @@ func dropAChangeWithinItsTimeline(c *rig.Cluster) (leader, ignorant, forgetful s
 		c.Until("a new leader", time.Minute, writes)
 	}
 	return leader, ignorant, forgetful, answer
+}
+
+// The old leader starts again from the others. Its node still has the dropped roster, unless the new one has a higher version.
+func TestAReplicaThatStartsAgainLendsNoDroppedEdit(t *testing.T) {
+	t.Parallel()
+	for _, edits := range [][2]int{{1, 1}, {2, 1}, {9, 1}} {
+		t.Run(fmt.Sprint(edits), func(t *testing.T) {
+			t.Parallel()
+			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
+				leader, others := dropRosterEdits(c, edits[0], edits[1])
+				c.Heal()
+				c.Cut(leader, others[1]) // Or it would tell that one that it has gone back, and the group could commit nothing.
+				c.Cut(others[1], leader)
+				c.Processes[leader].Resume()
+				for began := c.Runtime.Elapsed(); c.Runtime.Elapsed()-began < 20*time.Second; c.Sleep(5 * time.Millisecond) {
+					checkLoan(c, leader)
+				}
+				node := c.Assembled(leader).Meta
+				for _, r := range []*roster.Roster{node.Roster(), node.CachedRoster()} {
+					c.Check(!r.HasBucket("dropped") && r.HasBucket("new-0"), "the old leader has the buckets %v", r.Buckets)
+				}
+			})
+		})
+	}
+}
+
+// As in a shard, neither the old leader nor the follower that went back counts for the next leader. But the root group elects without seals.
+func TestTheRootGroupGoesOnBesideAReplicaThatHasAppliedADroppedEdit(t *testing.T) {
+	t.Parallel()
+	for _, dropped := range []int{2, 5, 9} {
+		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
+			leader, _ := dropRosterEdits(c, dropped, 1)
+			c.Heal()
+			c.Processes[leader].Resume()
+			c.Sleep(2 * time.Second)
+			c.Until("the root group to go on", 20*time.Second, creates(c, "last"))
+			c.Until("health", time.Minute, c.Healthy)
+			for _, name := range allMetas {
+				r := c.Assembled(name).Meta.Roster()
+				c.Check(!r.HasBucket("dropped") && r.HasBucket("witnessed") && r.HasBucket("new-0"), "%s has the buckets %v", name, r.Buckets)
+			}
+		})
+	}
+}
+
+// Once the forked replica has discarded its log, the others lose power, or one of them its folder.
+func TestAForkedReplicaDiscardsNoAcknowledgedWrite(t *testing.T) {
+	t.Parallel()
+	for after := time.Duration(0); after < 4*time.Second; after += 500 * time.Millisecond {
+		for wiped := range 3 {
+			rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
+				leader, ignorant, forgetful, _ := dropAChangeWithinItsTimeline(c)
+				c.Must(c.Write(catalog.Verb_VERB_PUT, "default/later", 0, nil))
+				c.Processes[leader].Resume()
+				c.Heal()
+				c.Sleep(after)
+				for i, name := range []string{ignorant, forgetful, leader} {
+					if c.CutPower(name); i == wiped {
+						c.Wipe(name)
+					}
+					c.Start(name)
+				}
+				c.Until("the shard to go on", time.Minute, takesWrites(c))
+				_, err := c.Files.Stat(context.Background(), "default/later")
+				c.Must(err)
+			})
+		}
+	}
+}
+
+func checkLoan(c *rig.Cluster, lender string) {
+	lent, target := &meta.Response{}, c.Meta.Roster().Node(lender).Target()
+	err := c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: "meta.known_roster"}, &meta.RosterRequest{}, lent)
+	c.Check(err != nil || !lent.Roster.HasBucket("dropped"), "a gateway was lent a bucket that the root group has dropped")
+}
+
+func creates(c *rig.Cluster, bucket string) func() bool {
+	return func() bool {
+		_, err := c.Meta.ChangeRoster(context.Background(), putRules(bucket))
+		return err == nil
+	}
+}
+
+// dropRosterEdits has the root group drop some edits, and make some later ones. It leaves the old leader paused and isolated.
+func dropRosterEdits(c *rig.Cluster, dropped, later int) (leader string, others []string) {
+	c.Check(creates(c, "old")(), "no edit")
+	c.Sleep(3 * time.Second)
+	leader = c.Meta.Roster().NodeByID(c.Meta.Roster().Groups[roster.RootGroup].Replicas[0]).Name
+	others = slices.DeleteFunc(slices.Clone(allMetas), func(name string) bool { return name == leader })
+	ignorant, forgetful := others[0], others[1]
+	c.Cut(ignorant, forgetful)
+	c.Cut(forgetful, ignorant)
+	revert := c.SnapshotMachine(forgetful)
+	c.Sleep(3 * time.Second)
+	c.Check(creates(c, "witnessed")(), "no edit")                            // Or the next edit would first tell the stores of the restart.
+	c.Carry = func(_ context.Context, _ string, message rpc.Message) error { // An edit is made only if the stores can be asked.
+		if _, tells := message.(*timeline.Updates); tells {
+			return rpc.ErrNotSent
+		}
+		return nil
+	}
+	c.Isolate(ignorant)
+	for i := range dropped {
+		sendTo(c, leader, "meta.propose", &meta.ProposeRequest{Group: roster.RootGroup, Command: rpc.Marshal(putRules("dropped" + strings.Repeat("x", i)))})
+	}
+	c.Until("the edit", 3*time.Second, func() bool { return c.Assembled(leader).Meta.Roster().HasBucket("dropped") })
+
+	c.Processes[leader].Pause()
+	revert()
+	c.Carry = nil
+	c.Heal()
+	c.Isolate(leader)
+	for i := range later {
+		c.Until("a new leader", time.Minute, creates(c, fmt.Sprint("new-", i)))
+	}
+	return leader, others
 }

@@ -32,6 +32,21 @@ func (c *Client) giveUpIfLost(ctx context.Context, known *roster.Roster, heartbe
 	}
 }
 
+// giveUpUnkept is for a meta node whose replica of the root group has replaced its state. The roster that the node has from the former
+// state may have edits which the group has dropped. Unless those were kept, and so witnessed, it goes on as it would after a restart.
+func (c *Client) giveUpUnkept(former, next *roster.Roster) {
+	c.adopting.Lock()
+	defer c.adopting.Unlock()
+	known, kept := c.Roster(), c.CachedRoster()
+	if kept == nil || known.Version != former.Version || known.EditedAt <= kept.EditedAt {
+		return
+	}
+	if !follows(next, kept) {
+		next = kept
+	}
+	c.replaceRoster(next)
+}
+
 // replaceLostRoster hands out an earlier roster only if the followers and the panel confirm that it is the latest.
 // In a group's first timeline it hands out no lower version, as the cluster may have been founded again by mistake.
 func (s *Server) replaceLostRoster(ctx context.Context, sender *RosterRequest) (*Response, error) {

@@ -142,8 +142,14 @@ func (s *Server) releaseProofs(ctx context.Context) {
 func (s *Server) awaitLoan(ctx context.Context, r *roster.Roster) bool {
 	changedAt, applied := s.changedAt[roster.RootGroup].Load(), s.applied.Load()
 	point := s.host.AppliedPoint(roster.RootGroup)
-	if point == nil || !applied.reaches(r.Version) || s.published.load().reaches(r.Version) || s.knowsWitnessed(r) {
+	if s.client.Roster() != r {
+		return false // It may have been given up, with the state that it came from.
+	}
+	if !applied.reaches(r.Version) || s.published.load().reaches(r.Version) || s.knowsWitnessed(r) {
 		return true // A roster that this node has not applied itself comes from one that has waited.
+	}
+	if point == nil { // If the node still belongs to the group, its replica is starting again, and may have forked.
+		return r.Version != applied.Version || !slices.Contains(r.Groups[roster.RootGroup].Holders(), s.id)
 	}
 	if point.Index < changedAt || point.Floor < s.rosterFloor.Load() {
 		return false // It is being applied at this moment.
@@ -164,9 +170,16 @@ func (s *Server) awaitLoan(ctx context.Context, r *roster.Roster) bool {
 // So it only moves a store along the timeline that the store is in, and never objects.
 func (s *Server) tellBeforeLoan(ctx context.Context, w *commit.Contact, points []*timeline.Point) []witness.Verdict {
 	seen, err := s.panels.SeenBy(ctx, w.Name)
-	update := &timeline.Update{Latest: slices.MaxFunc(points, func(a, b *timeline.Point) int { return cmp.Compare(a.Index, b.Index) })}
-	if own := seen.Of(roster.RootGroup); err == nil && own.GetTimeline() == update.Latest.Timeline {
-		if s.host.Holds(own) {
+	own := seen.Of(roster.RootGroup)
+	checked := own != nil && s.host.Holds(own)
+	// This comes second, as the replica may have started again since it had those points.
+	present := slices.DeleteFunc(slices.Clone(points), func(p *timeline.Point) bool { return !s.stillHasRoot(p) })
+	if err != nil || len(present) == 0 {
+		return make([]witness.Verdict, len(points))
+	}
+	update := &timeline.Update{Latest: slices.MaxFunc(present, func(a, b *timeline.Point) int { return cmp.Compare(a.Index, b.Index) })}
+	if own.GetTimeline() == update.Latest.Timeline {
+		if checked {
 			update.Checked = own
 		}
 		// A store that is ahead is told too, since only this answer waits for its fsync.
@@ -178,9 +191,13 @@ func (s *Server) tellBeforeLoan(ctx context.Context, w *commit.Contact, points [
 		return verdicts
 	}
 	for i, p := range points {
-		if commit.Precedes(p, own) && (s.host.StillHas(p) || p.EqualVT(s.host.AppliedPoint(roster.RootGroup))) {
+		if commit.Precedes(p, own) && s.stillHasRoot(p) {
 			verdicts[i] = witness.Agrees
 		}
 	}
 	return verdicts
+}
+
+func (s *Server) stillHasRoot(p *timeline.Point) bool {
+	return s.host.StillHas(p) || p.EqualVT(s.host.AppliedPoint(roster.RootGroup))
 }

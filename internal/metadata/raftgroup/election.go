@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -26,6 +27,8 @@ type election struct {
 	logged  timeline.Objection
 	consent consent
 	sealing *sealing
+	// sealsUntil is set when the replica gives up the lead beside a forked follower (see forks.go).
+	sealsUntil time.Duration
 	// unsealed is why the last round of seals has found no quorum, if there has been no leader since.
 	unsealed Objection
 	// awaitedStore is one that the replica last lacked, although a quorum of its panel had answered (see wholepanel.go).

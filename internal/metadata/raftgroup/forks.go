@@ -2,6 +2,7 @@ package raftgroup
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -14,6 +15,19 @@ import (
 // replica, but only once its panel has witnessed that leader, as until then its own history might be the one that lasts.
 // That leader may be unable to commit without it. So it is also enough that the panel has witnessed any leader later than the
 // follower's log, which rules that log out, and has taken the present leader's seal, which shows that this one lacks nothing.
+
+// forkSealing is for how long a replica seals its elections for that, even in a group that elects without its panel.
+// It is short, as such a group must not wait for the stores.
+const forkSealing = 5 * time.Second
+
+// noteForks comes before a leader gives up for want of a quorum.
+func (g *group) noteForks() {
+	for _, f := range g.lead.followers {
+		if f.forked {
+			g.election.sealsUntil = g.host.rt.Elapsed() + forkSealing
+		}
+	}
+}
 
 // answersUnseen reports whether the library would answer a leader that sends what follows an index by
 // acknowledging an entry from before a leap, whose term the replica cannot name until it has applied it.

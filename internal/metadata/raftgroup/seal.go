@@ -43,7 +43,7 @@ func (g *group) sealed(need panelNeed) bool {
 	if need != mostStores || g.followsLeap() {
 		quorum = g.vouchingQuorum()
 	}
-	if g.known.role != raft.StateCandidate || !g.host.config.ElectsWithPanel(g.id) && !g.followsLeap() || len(quorum) == 0 || g.acceptedRecoveries() > 0 {
+	if g.known.role != raft.StateCandidate || !g.needsSeal() || len(quorum) == 0 || g.acceptedRecoveries() > 0 {
 		return true
 	}
 	if !g.isSealing(e.sealing) {
@@ -74,6 +74,10 @@ func (g *group) sealed(need panelNeed) bool {
 		e.unsealed = g.explainUnsealed(quorum)
 	}
 	return false
+}
+
+func (g *group) needsSeal() bool {
+	return g.host.config.ElectsWithPanel(g.id) || g.followsLeap() || g.host.rt.Elapsed() < g.election.sealsUntil
 }
 
 func (g *group) isSealing(s *sealing) bool {

@@ -14,6 +14,7 @@ func (g *group) tickLeadership() {
 	case !supported && g.ticks-g.lead.sinceTick >= electionTicks:
 		// The library would carry on with any majority, and keep those
 		// followers from voting for a leader that could commit.
+		g.noteForks()
 		g.nameSuccessor()
 		g.stepDown("too few replicas answer", raftpb.MsgHeartbeatResp)
 	case g.writes.stalled(g.ticks):
