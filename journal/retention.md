@@ -46,6 +46,14 @@ The bytes are about what the new number takes in a receipt.
 - **`sync --from` replaces a log that has grown,** which a retained copy refuses. Letting the gateway compare the old bytes and then put would have let an admin rewrite their times.
   So an import can now add the rest, and the shard keeps the dates and the retention from going back.
 
+## What a test on real processes found
+
+- **A rename replaced a file after its rule's 200,** in 7 of 8 runs that paused the gateway among 32 renames. The file had been frozen before the rule, and only the freeze asked.
+  The decision now starts over if its shard has taken a retention that the freeze did not know. Aborting open transactions when a shard takes the rule would miss one that begins
+  there while the other shard still lacks it. Going by the gateway's rules would stop the renames of a gateway that is cut off from the root group.
+- **A draft's name led to the file's headers.** An admin could import such a link, and complete an upload that copied the file onto it, with a `Content-Encoding` that no search undoes. No name of a retained file can be frozen now.
+- **A copy stopped growing for good** once its original had got a type with a client's time, which is allowed. So an import may change the type too.
+
 ## Left open
 
 A file's own expiry needs no word from the root group, so that it works while that is down. So a shard that missed a new retention lets such a file expire, and the rule's request gets 503.

@@ -75,6 +75,7 @@ func TestNoRequestOfAnAdminGetsRoundARetention(t *testing.T) {
 	until := retainedUntil(t, admin("HEAD kept/old", ""))
 	for _, step := range [][]string{
 		{"POST kept/old?append", "a"}, {"PATCH kept/old?offset=11", "b"}, {"POST kept/old?tier=cold", ""}, {"POST kept/old?expiry", "", "Quarry-TTL: none"},
+		{"POST kept/old?mtime", "", "Quarry-Mtime: 2001-01-01T00:00:00Z", "Quarry-Type-Hint: text/csv"},
 		{"PUT kept/old?import", `{"size": 13, "after": 12, "replace": true, "etag": "forged", ` + past + "}\nc"},
 	} {
 		admin(step[0], step[1], step[2:]...).Want(t, 200)

@@ -100,10 +100,12 @@ func (e *Entry) FollowRetention(c *LifetimeChange) bool {
 	return true
 }
 
-// SaysTheSame reports whether two sets of attributes have the same fields, but for those that an append drops.
-func (a *Attributes) SaysTheSame(other *Attributes) bool {
+// SaysTheSame reports whether two sets of attributes have the same fields, but for the named ones and those that an append drops.
+func (a *Attributes) SaysTheSame(other *Attributes, but ...string) bool {
 	lacksOneOf := func(these, those *Attributes) bool {
-		return slices.ContainsFunc(those.GetFields(), func(f *Field) bool { return !f.DescribesContent() && these.Field(f.Name) != f.Value })
+		return slices.ContainsFunc(those.GetFields(), func(f *Field) bool {
+			return !f.DescribesContent() && !slices.Contains(but, f.Name) && these.Field(f.Name) != f.Value
+		})
 	}
 	return !lacksOneOf(a, other) && !lacksOneOf(other, a)
 }

@@ -1,11 +1,13 @@
 package buckets_test
 
 import (
+	"context"
 	"errors"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -38,4 +40,26 @@ func TestARenameBringsARetentionToTheShardOfItsVictim(t *testing.T) {
 		_, err = c.Files.Change(t.Context(), &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: source, Destination: victim})
 		c.Must(expect(err, files.ErrRetained))
 	})
+}
+
+func TestARetentionCountsForTheVictimOfARenameUntilThatIsDecided(t *testing.T) {
+	for _, covered := range []bool{true, false} {
+		rig.Play(t, apart, func(c *rig.Cluster) {
+			source, victim := c.NameIn(1), c.NameIn(2)
+			c.Must(errors.Join(c.Append(source, []byte("new")), c.Append(victim, []byte("old"))))
+			rule, want, refusal := &entry.Rule{Prefix: "elsewhere/", Retention: int64(time.Hour)}, "new", error(nil)
+			if covered {
+				rule.Prefix, want, refusal = victim[len("default/"):], "old", files.ErrRetained
+			}
+			c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+				if rig.Proposes(message, func(command *catalog.Command) bool { return command.GetDecide() != nil }) {
+					c.Carry = nil
+					c.Must(c.Buckets.SetRules(t.Context(), plainly, []*entry.Rule{rule}))
+				}
+				return nil
+			}
+			_, err := c.Files.Change(t.Context(), &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: source, Destination: victim})
+			c.Check(c.Carry == nil && errors.Is(err, refusal) && string(c.Read(victim)) == want, "the rename ends with %v, and leaves %q", err, c.Read(victim))
+		})
+	}
 }

@@ -2975,9 +2975,11 @@ type Decide struct {
 	Age       int64   `protobuf:"varint,121,opt,name=age,proto3" json:"age,omitempty"`
 	Timing    *Timing `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	// As in a Target and a Change.
-	Rules         uint64     `protobuf:"varint,1051,opt,name=rules,proto3" json:"rules,omitempty"`
-	RulesCheck    RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
-	AuditedSince  uint64     `protobuf:"varint,1570,opt,name=audited_since,json=auditedSince,proto3" json:"audited_since,omitempty"`
+	Rules        uint64     `protobuf:"varint,1051,opt,name=rules,proto3" json:"rules,omitempty"`
+	RulesCheck   RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
+	AuditedSince uint64     `protobuf:"varint,1570,opt,name=audited_since,json=auditedSince,proto3" json:"audited_since,omitempty"`
+	// The revision of the rules under which the replaced file was frozen. It needs protocol.Retention.
+	FrozenUnder   uint64 `protobuf:"varint,1550,opt,name=frozen_under,json=frozenUnder,proto3" json:"frozen_under,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3162,6 +3164,13 @@ func (x *Decide) GetRulesCheck() RulesCheck {
 func (x *Decide) GetAuditedSince() uint64 {
 	if x != nil {
 		return x.AuditedSince
+	}
+	return 0
+}
+
+func (x *Decide) GetFrozenUnder() uint64 {
+	if x != nil {
+		return x.FrozenUnder
 	}
 	return 0
 }
@@ -5685,7 +5694,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
 	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
 	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
-	"rulesCheck\"\xf8\x05\n" +
+	"rulesCheck\"\x9c\x06\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -5712,7 +5721,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
 	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
 	"rulesCheck\x12$\n" +
-	"\raudited_since\x18\xa2\f \x01(\x04R\fauditedSince\"\xbb\x02\n" +
+	"\raudited_since\x18\xa2\f \x01(\x04R\fauditedSince\x12\"\n" +
+	"\ffrozen_under\x18\x8e\f \x01(\x04R\vfrozenUnder\"\xbb\x02\n" +
 	"\bAssembly\x120\n" +
 	"\x05parts\x18\x01 \x03(\v2\x1a.quarry.catalog.ChosenPartR\x05parts\x128\n" +
 	"\n" +

@@ -1063,6 +1063,7 @@ func (m *Decide) CloneVT() *Decide {
 	r.Rules = m.Rules
 	r.RulesCheck = m.RulesCheck
 	r.AuditedSince = m.AuditedSince
+	r.FrozenUnder = m.FrozenUnder
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3864,6 +3865,9 @@ func (this *Decide) EqualVT(that *Decide) bool {
 		return false
 	}
 	if !this.Found.EqualVT(that.Found) {
+		return false
+	}
+	if this.FrozenUnder != that.FrozenUnder {
 		return false
 	}
 	if this.AuditedSince != that.AuditedSince {
@@ -7822,6 +7826,13 @@ func (m *Decide) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x90
 	}
+	if m.FrozenUnder != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FrozenUnder))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.Found != nil {
 		size, err := m.Found.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -11590,6 +11601,9 @@ func (m *Decide) SizeVT() (n int) {
 	if m.Found != nil {
 		l = m.Found.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.FrozenUnder != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.FrozenUnder))
 	}
 	if m.AuditedSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditedSince))
@@ -18685,6 +18699,25 @@ func (m *Decide) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenUnder", wireType)
+			}
+			m.FrozenUnder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrozenUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1570:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)
@@ -30064,6 +30097,25 @@ func (m *Decide) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrozenUnder", wireType)
+			}
+			m.FrozenUnder = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FrozenUnder |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1570:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AuditedSince", wireType)

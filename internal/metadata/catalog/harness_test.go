@@ -146,7 +146,7 @@ func (h *harness) transact(t *Transaction, assembly *Assembly) *Result {
 	if pointer != nil {
 		result = h.do(&Command_Freeze{&Freeze{Transaction: t.Id, Pointer: pointer, FollowsRules: true, RulesCheck: h.rulesCheck}})
 		if result.Outcome == Outcome_OUTCOME_DONE {
-			decide.Replaced = pointer
+			decide.Replaced, decide.FrozenUnder = pointer, result.Lifespan.FollowedRevision
 		}
 	}
 	if result.GetOutcome() != Outcome_OUTCOME_RETAINED {

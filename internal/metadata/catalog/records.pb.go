@@ -209,8 +209,10 @@ type Summary struct {
 	// given up their bytes (deadbytes.go). They need protocol.LargeSlabs.
 	ReclaimAskedAt int64 `protobuf:"varint,1510,opt,name=reclaim_asked_at,json=reclaimAskedAt,proto3" json:"reclaim_asked_at,omitempty"`
 	ReclaimBefore  int64 `protobuf:"varint,1511,opt,name=reclaim_before,json=reclaimBefore,proto3" json:"reclaim_before,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The last revision of the rules that may have brought a retention. It needs protocol.Retention.
+	RetainingRevision uint64 `protobuf:"varint,1550,opt,name=retaining_revision,json=retainingRevision,proto3" json:"retaining_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Summary) Reset() {
@@ -547,6 +549,13 @@ func (x *Summary) GetReclaimAskedAt() int64 {
 func (x *Summary) GetReclaimBefore() int64 {
 	if x != nil {
 		return x.ReclaimBefore
+	}
+	return 0
+}
+
+func (x *Summary) GetRetainingRevision() uint64 {
+	if x != nil {
+		return x.RetainingRevision
 	}
 	return 0
 }
@@ -3451,7 +3460,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x97\r\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xc7\r\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -3501,7 +3510,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x10usage_counted_to\x18\xac\a \x01(\x04R\x0eusageCountedTo\x12-\n" +
 	"\x12rules_confirmed_at\x18\xf2\a \x01(\x03R\x10rulesConfirmedAt\x12)\n" +
 	"\x10reclaim_asked_at\x18\xe6\v \x01(\x03R\x0ereclaimAskedAt\x12&\n" +
-	"\x0ereclaim_before\x18\xe7\v \x01(\x03R\rreclaimBefore\"\xce\x01\n" +
+	"\x0ereclaim_before\x18\xe7\v \x01(\x03R\rreclaimBefore\x12.\n" +
+	"\x12retaining_revision\x18\x8e\f \x01(\x04R\x11retainingRevision\"\xce\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x03R\x05files\x12)\n" +

@@ -66,6 +66,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.RulesConfirmedAt = m.RulesConfirmedAt
 	r.ReclaimAskedAt = m.ReclaimAskedAt
 	r.ReclaimBefore = m.ReclaimBefore
+	r.RetainingRevision = m.RetainingRevision
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1206,6 +1207,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.ReclaimBefore != that.ReclaimBefore {
+		return false
+	}
+	if this.RetainingRevision != that.RetainingRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2608,6 +2612,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RetainingRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainingRevision))
+		i--
+		dAtA[i] = 0x60
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.ReclaimBefore != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimBefore))
@@ -5794,6 +5805,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.ReclaimBefore != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimBefore))
 	}
+	if m.RetainingRevision != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainingRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7902,6 +7916,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReclaimBefore |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainingRevision", wireType)
+			}
+			m.RetainingRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainingRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -15638,6 +15671,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ReclaimBefore |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1550:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetainingRevision", wireType)
+			}
+			m.RetainingRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RetainingRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

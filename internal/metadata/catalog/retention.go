@@ -25,7 +25,7 @@ func (s *Shard) breaksRetention(c *Change, e *entry.Entry, link *entry.Link) boo
 	case Verb_VERB_DELETE:
 		return s.mustKeep(e, link)
 	case Verb_VERB_OVERWRITE:
-		return c.Offset != e.Size || c.Past != nil && !e.Attributes.SaysTheSame(c.newAttributes())
+		return c.Offset != e.Size || c.Past != nil && !e.Attributes.SaysTheSame(c.newAttributes(), entry.TypeField) // The original may have got one with a client's time.
 	case Verb_VERB_TRUNCATE:
 		return c.Offset != e.Size || c.Past != nil || c.gapBeforeCut() != 0
 	case Verb_VERB_SET_EXPIRY:
@@ -44,10 +44,13 @@ func (s *Shard) mustKeep(e *entry.Entry, link *entry.Link) bool {
 
 // namesRetained reports whether a retention forbids a link or a rename. Only a restore or a recovery may add a name.
 func (s *Shard) namesRetained(t *Transaction, c *Decide, e *entry.Entry, source *entry.Link) bool {
-	if t.KeepsSource {
-		return e.IsRetainedAt(s.summary.Now) && !c.Restores && !c.StandsIn
-	}
-	return s.mustKeep(e, source)
+	return e.IsRetainedAt(s.summary.Now) && !c.Restores && !c.StandsIn || !t.KeepsSource && s.mustKeep(e, source)
+}
+
+// frozeBeforeRetention reports whether the file that a transaction would replace may have come under a retention since it was frozen.
+// A rule holds once every shard has it, so this one knows of all that do.
+func (s *Shard) frozeBeforeRetention(c *Decide) bool {
+	return c.Replaced != nil && c.FrozenUnder < s.summary.RetainingRevision
 }
 
 // retained refuses a change of a file, and says until when.
@@ -63,6 +66,13 @@ func (t *ruleTable) recordRetentions(before []*entry.Rule, change *entry.RuleCha
 	}
 	if t.record(changes); len(changes) > 0 && t.summary.RuleWalk != nil {
 		t.summary.RuleWalk.LastRetention = t.summary.RuleChanges
+	}
+}
+
+// noteRetaining counts a retention even if this shard has had it all along. It may have skipped a revision without it, which another has.
+func (t *ruleTable) noteRetaining(change *entry.RuleChange) {
+	if slices.ContainsFunc(change.Rules, func(r *entry.Rule) bool { return r.Retention != 0 }) {
+		t.summary.RetainingRevision = change.Revision
 	}
 }
 

@@ -288,3 +288,24 @@ func TestAppendsToARetainedFileAreAnsweredInRowsAndRaiseNoHold(t *testing.T) {
 		t.Errorf("the file has had the horizons %v, and %d files are hot", horizons, h.twins[0].shard.hot.Files())
 	}
 }
+
+func TestADraftsNameGivesNoWayToARetainedFile(t *testing.T) {
+	const draft = "b/folder/" + entry.FolderClaim
+	h := newHarness(time.Minute)
+	h.retain(time.Hour)
+	h.change(&Change{Target: &Target{Name: "b/f"}})
+	link := h.do(&Command_Change{&Change{Verb: Verb_VERB_LINK, Target: &Target{Name: "b/f"}, Destination: draft, Key: h.key("")}}).Transaction
+	h.do(&Command_Lock{&Lock{Transaction: link.Id, Name: draft}})
+	h.do(&Command_Decide{&Decide{Transaction: link.Id, Restores: true}})
+	h.do(&Command_Unlock{&Unlock{Transaction: link.Id, Name: draft, File: link.Source.File}})
+
+	if got := h.do(&Command_Freeze{&Freeze{Transaction: 7, Pointer: h.view().names.get(draft).Pointer}}).Outcome; got != Outcome_OUTCOME_RETAINED {
+		t.Fatalf("the freeze for an upload, which could relabel the file, ends with %v", got)
+	}
+	if got := h.change(&Change{Verb: Verb_VERB_RENAME, Target: &Target{Name: draft}, Destination: "b/g"}).Outcome; got != Outcome_OUTCOME_RETAINED {
+		t.Errorf("a rename that is no restore's ends with %v", got)
+	}
+	if got := h.change(&Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: draft}}).Outcome; got != Outcome_OUTCOME_DONE {
+		t.Errorf("the deletion of the draft's name ends with %v", got)
+	}
+}

@@ -39,6 +39,7 @@ func (t *ruleTable) recordChanges(next *entry.RuleSet) {
 		if change.Revision > t.current().Revision {
 			t.confirmRulesUntil(change.StoredAt) // The change counts from then on, however late it comes.
 			t.recordChange(reached.In(change.Bucket), change)
+			t.noteRetaining(change)
 			reached = reached.With(change.Bucket, change.Rules)
 		}
 	}
