@@ -1809,3 +1809,13 @@ On 004808e7, the first two rows with [the trail's fixes](audit-trail.md#what-a-s
 | 150,000 files expire beside 104 live or retained ones | Held: `ls`, `du`, `sync` and a mount of this program and of 87df9c45, a backup, rclone and the AWS CLI each found all 104, through empty pages |
 | 12,000 files expire among meta nodes of both programs, and 50,000 after the upgrade, while meta nodes are killed | Held: just the 144 and 744 live files stayed. A first attempt at the second half made its files too slowly, and was void |
 | `TestSeeds`, 30 from 7158500 and 200 from 7158600 | No seed failed. The second run **failed** as it had no contested repack, a gap that the stores' hedge had opened and that is closed since |
+
+## Retention
+
+Real processes, with four shards and two gateways, by a tester who had not written it. [What they found](retention.md#what-a-test-on-real-processes-found) is mended.
+
+| run | on 02d4e3a6 | with the fixes |
+|---|---|---|
+| 32 renames onto files, their gateway paused, and then a rule for those | **Failed** in 7 of 8 rounds: 14 files were replaced after the 200 | Held in 12 |
+| Batches to 40 retained files with a TTL of a second, while an admin tries seven kinds of change and removes the rule; 19 kills and pauses, one of all meta nodes; then 100 idle seconds | Held: 235,280 appends kept, 4,231 refusals | Held: 183,900 and 3,539 |
+| A backup and a restore, three times over, of linked, sparse, empty and S3 files, some without their rule | **Failed** for a file whose type had changed, as did `sync --from` | Held |

@@ -1897,3 +1897,8 @@ A second model **accepted it,** by reading. A change's first line must still be 
 Two things were wider than their cause. The check that a refusal has no first line let any without a name pass, and now only that of turning the trail on. No test on real processes shows any more that a repair's line comes first while the trail is healthy, which is no promise.
 
 `TestEveryRouteSaysHowItIsAudited` now also demands a kind for each read that needs an admin. For all other routes it asks what it did.
+
+## With retention
+
+No test was weakened, as a tester who had not written the change has checked. The catalog's harness skips the decision after a freeze that a retention refuses, as a gateway does, and the simulation counts that refusal as certain.
+The harness has since been made to pass on the revision of the freeze, also as a gateway does.

@@ -53,6 +53,7 @@ The bytes are about what the new number takes in a receipt.
   there while the other shard still lacks it. Going by the gateway's rules would stop the renames of a gateway that is cut off from the root group.
 - **A draft's name led to the file's headers.** An admin could import such a link, and complete an upload that copied the file onto it, with a `Content-Encoding` that no search undoes. No name of a retained file can be frozen now.
 - **A copy stopped growing for good** once its original had got a type with a client's time, which is allowed. So an import may change the type too.
+- **`mv` on a mount split a folder** that had one retained file: the others moved, and it said `EBUSY`. The mount now looks at the listing first.
 
 ## Left open
 

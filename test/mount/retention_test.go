@@ -13,7 +13,8 @@ import (
 func TestARetainedFileOnlyGrowsThroughAMount(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 2})
-	cluster.Admin(0).Do(t, http.MethodPut, "/v1/buckets/default", []byte(`{"rules": [{"prefix": "`+t.Name()+`/kept/", "retain_seconds": 3600}]}`)).Want(t, http.StatusOK)
+	rule := func(prefix string) string { return `{"prefix": "` + t.Name() + prefix + `", "retain_seconds": 3600}` }
+	cluster.Admin(0).Do(t, http.MethodPut, "/v1/buckets/default", []byte(`{"rules": [`+rule("/kept/")+", "+rule("/mixed/kept")+`]}`)).Want(t, http.StatusOK)
 	h := mount(t, cluster)
 	h.shell("mkdir kept; echo wired 900 > kept/log; echo more >> kept/log; touch kept/log; echo forged > other; cp -p other kept/copy")
 	for _, script := range []string{
@@ -24,6 +25,8 @@ func TestARetainedFileOnlyGrowsThroughAMount(t *testing.T) {
 			t.Errorf("%s ends with %v: %s", script, err, output)
 		}
 	}
+	h.shell("mkdir mixed; echo > mixed/free; echo > mixed/kept")
+	h.want("(LC_ALL=C mv mixed split 2>&1 || true) | grep -c 'not permitted'; ls mixed; test ! -e split", "1\nfree\nkept\n")
 	h.shell("mkdir new; echo line > new/log; mv new kept/first")
 	if listing := h.shell(quarry(t, cluster) + " ls -r default/"); strings.Contains(listing, "renaming") {
 		t.Errorf("a claim is left:\n%s", listing)
