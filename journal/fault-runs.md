@@ -1819,3 +1819,17 @@ Real processes, with four shards and two gateways, by a tester who had not writt
 | 32 renames onto files, their gateway paused, and then a rule for those | **Failed** in 7 of 8 rounds: 14 files were replaced after the 200 | Held in 12 |
 | Batches to 40 retained files with a TTL of a second, while an admin tries seven kinds of change and removes the rule; 19 kills and pauses, one of all meta nodes; then 100 idle seconds | Held: 235,280 appends kept, 4,231 refusals | Held: 183,900 and 3,539 |
 | A backup and a restore, three times over, of linked, sparse, empty and S3 files, some without their rule | **Failed** for a file whose type had changed, as did `sync --from` | Held |
+
+## Standby slabs and hedged staging, by a tester
+
+On cb8d386f, once each, on 32 cores at a load of 200 to 800. The real stores all stuttered, and the records were primed. A store with only a standby was restarted, wiped or drained, or lost its files.
+Two stores of a slab were slowed, and the gateway was killed, and paused for 25 s.
+
+| run | result |
+|---|---|
+| Real processes, seven stores and four | Held: 22,224 appends read back through a new gateway, no orphan, and no copy left after the deletes. **Only 59 batches were hedged,** as the load made all stores slow alike. No kill is known to have met a hedge |
+| `TestAHedgedRecordFindsItsPrimerInTheSlabThatWon`, 16 seeds | Held, with a fifth to two thirds more appends to stores than copies. It also fills a standby's store. It fails if the winner's primer offsets are not set again |
+| Simulated stores of 16 MiB with 2 MB of zstd ingest, restarted while repacking is paused | **They called themselves full,** and refused writes, which they did not without the restart. A minute after repacking resumed all was well, also when they were really full |
+| `-race -short` of `chunks`, `placement`, `store` and `files` | Passed |
+| `test/faults` | **Failed.** In `TestPromisesHoldWhileTheClusterChanges`, `node drain` ended with "the gateway stalled". `TestPromisesHoldUnderFaults` was cut off after 24 minutes. Neither came to judge its history |
+| With the fixes of [the root group's forks](bugs/catching-up-misleads-a-deposed-leader.md#the-second-reading): `meta`, `raftgroup`, the simulation and 60 new seeds from 148000 | Passed |
