@@ -30,7 +30,7 @@ type Begun interface {
 	ListMemory(*prefetch.List)
 }
 
-// LastBegun returns to Begin what it has returned for the connection's last request, if End has ended that, and otherwise nil.
+// LastBegun returns to Begin what it has returned for the connection's last request, if End has ended that and its head was short, and otherwise nil.
 // Its memory is the cheapest for the next, since the loop has fetched it.
 func LastBegun(w http.ResponseWriter) Begun { return w.(*answer).session.async.begun }
 
