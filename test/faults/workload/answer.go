@@ -100,6 +100,8 @@ func readLayout(answer *history.Answer, body io.Reader) error {
 		Extents []struct {
 			Expires, Encoding string
 			Staged            bool
+			Length            int64
+			StoredLength      int64 `json:"stored_length"`
 			history.Place
 		}
 	}
@@ -107,8 +109,9 @@ func readLayout(answer *history.Answer, body io.Reader) error {
 	storage := &answer.Storage
 	storage.Tier = layout.Tier
 	for _, extent := range layout.Extents {
-		storage.Compressed = storage.Compressed || extent.Encoding == "zstd"
-		storage.Primed = storage.Primed || extent.Encoding == "zstd" && extent.Staged // No layout is that of ingested records.
+		primed := extent.Staged && extent.StoredLength < extent.Length // No layout is that of ingested records.
+		storage.Compressed = storage.Compressed || primed || extent.Encoding == "zstd"
+		storage.Primed = storage.Primed || primed
 		if !slices.ContainsFunc(storage.Places, func(p history.Place) bool { return reflect.DeepEqual(p, extent.Place) }) {
 			storage.Places = append(storage.Places, extent.Place)
 		}
