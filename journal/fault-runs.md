@@ -1780,6 +1780,22 @@ Three meta nodes, on a busy machine, once each. No run waited for orphans. The f
 A meta node refused to start on side files that were missing, short, older, flipped or another's, and named the file. In four further tries, and in four on a single node, it started.
 Its store had probably not yet named those files, or they had not changed, but that was not verified. The 10,000 or so keys that were then repeated in the clusters got their first answers.
 
+## Kept connections that reuse their memory
+
+On 204ba894, at a load of 400 to 800. 36 connections mixed appends of 30 bytes to 18 kB, many around 4 KiB, with three keys, refusals, repeats, pipelines, batches, odd names and hang-ups.
+Stores and meta nodes were paused for 20 ms to 1.5 s. Each file was then compared with the answers.
+
+| run | result |
+|---|---|
+| 35 s each, plain and over TLS | Void: the checker repeated requests with another access key, and so found doubles |
+| 60 s with 105 faults, six of them kills | Held: 14,651 appends, 50 hedges |
+| All nodes under the race detector, three runs | No race. Two ran out of time while reading back, and a smaller one held |
+| Only the gateway under it, plain and over TLS | Held, with no race: 3,402 appends, but too slow for any hedge |
+| 1,500 idle connections, each after an append with 4,000 headers | **Failed:** the gateway grew steadily to 1.16 GB, as each kept its parsed head. With the fix it levels off at 0.42, and 637a263a at 0.39 |
+| `TestClientsThatReadNoAnswersDoNotDelayAStop` under the race detector, alternately with 637a263a | Stops took 2.2 to 10 s, against 2.4 to 11.2 s. **Two of six were over its 8 s in each** |
+| 40 s over TLS with the fix, and two kills | Out of time while reading back |
+| `TestPromisesHoldWhileTheClusterChanges` | **Out of time** in its last reading, after all 17 faults. So `saved` and `lines kept` lack files; the others held, `primed reads` in 96 cases |
+
 ## The outside checks on the rebuilt data and commit paths
 
 On 32 cores that other work kept at a load of 100 to 600. Once each. The main job's 11,000 requests a second turn on primers, the event loop, hot files and the one leader.

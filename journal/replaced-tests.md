@@ -1872,6 +1872,12 @@ A second model **accepted it,** by reading. The cost again falls on the applier,
 A second model **accepted the last three,** by reading. The first was weaker: `commit/rounds_test.go` has a stand-in for the host, so nothing checked that the host's own question is a new one, or that a leader's slow disk
 holds up no entry. `raftgroup/timecheck_test.go` has both again.
 
+## With a layout that calls staged records `staged`
+
+- `appendBusily` in `test/upgrade` tells a primed record by a stored length below its length, in place of the encoding. A second model **accepted it,** by reading:
+  87df9c45 reports that length too, nothing else compresses a staged append, and the test requires both outcomes, before and after the finish.
+- `test/faults` still looked for the old encoding. So `primed reads` could count no case, which fails the run. It now goes by the length too.
+
 ## The expiry that a file reports while the time is in doubt
 
 Seed 37 of `TestSeeds` failed once its history had shifted. A leader's clock was 435 ms ahead while a follower could not hear it, so the shard knew only that the time lay between two clocks.
