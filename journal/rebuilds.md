@@ -45,6 +45,8 @@ And "idle" was all or nothing, so one read in two seconds halved a disk's pace.
 | two thirds, less what users take | 48 | 29 |
 | **and the slowest of the eight sources is left out** | 39 | 23 |
 
+A disk that has staged an append within 2 s counts as wholly used, as each append waits for its fsync. That concerns only clusters without SSDs, which the model does not have.
+
 Longer blocks would save seeks, but a user's read would wait three times as long behind one. Dropping the seventh source would let a forged fragment through. Neither was tried.
 
 A first version of the model ran too briefly, and beat the lower bound: the fetches had not yet piled up behind the busiest disks.

@@ -1895,6 +1895,12 @@ A second model **accepted it,** by reading: only the reported expiry has slack, 
 - `TestAStoreFindsAnOrphanWithoutAskingAboutItsOtherCopies` forbade any question about another bin, and the scrub now asks those. A store may ask about all its copies once in over a minute, but not before it has found the orphan.
 - `TestIdleHardDisksAreRepairedMoreQuickly` had one append a second for a busy disk, which is now meant to slow no repair. Its writer pauses for 30 ms instead.
 
+A second model **accepted the first two,** by reading: the first now sees the very read that it waits for, and the second lost only a wait. **The last two were weaker, and are restored:**
+
+- The test of the orphan has its former workload, checks and limits, in a cluster whose scrubs hang before their first question. Its subject is the sweep, and a store cannot scrub without asking about all its copies.
+  The looser form stays beside it, as `TestAStoresScrubAsksAboutItsCopiesOnlyOnceInAPass`.
+- The test of idle disks is as it was, and the system was changed: a hard disk that stages appends again gives a repair only a third. Reads count by their share, which has a test of its own.
+
 ## The audit trail's tests on a busy machine
 
 `test/audit` came to wait for a repair's first line, and to count a line once that is stored twice. The documents allow both.

@@ -40,7 +40,9 @@ func (c *Cluster) Start(name string) {
 		case config.Meta:
 			n, err = node.NewMeta(w, node.MetaDisk{Log: dir, Store: slowStore{m.state, c, process, name}, Founding: founding})
 		case config.Store:
-			w.DataMount = c.Mounts[name]
+			if w.DataMount = c.Mounts[name]; c.shape.HungScrubs {
+				w.RosterCacheDir = &FaultyDisk{Fault: hangOnScrubPosition, dir: w.RosterCacheDir, rt: process}
+			}
 			n, err = node.NewStore(w, dir)
 		case config.Gateway:
 			var gateway *node.Gateway

@@ -28,6 +28,8 @@ type Shape struct {
 	HardDisks int
 	// Lasts is how long the script may take, if that is more than an hour.
 	Lasts time.Duration
+	// HungScrubs has each store's scrub hang as it looks for its position, so that it never asks or reads anything.
+	HungScrubs bool
 	// Overhear is the cluster's, from before its founding.
 	Overhear func(from string, request, response rpc.Message)
 }
@@ -58,6 +60,7 @@ type Cluster struct {
 	world    *sim.World
 	network  *sim.Network
 	machines map[string]*machine
+	shape    Shape
 }
 
 // Play starts a cluster, and runs a script once it is healthy.
@@ -67,7 +70,7 @@ func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 	world := sim.NewWorld(1)
 	if err := world.Run(func(director *sim.Process) {
 		c := &Cluster{world: world, network: world.NewNetwork(), Processes: map[string]*sim.Process{}, Disks: map[string]*sim.Disk{}}
-		c.machines, c.Overhear = map[string]*machine{}, shape.Overhear
+		c.machines, c.Overhear, c.shape = map[string]*machine{}, shape.Overhear, shape
 		cluster := shape.found()
 		for _, f := range cluster.Founders {
 			identity := config.Node{ID: f.ID, Name: f.Name, Role: f.Role, Rack: f.Rack, Class: f.Class, Address: f.Address, Cluster: cluster}

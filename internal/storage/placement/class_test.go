@@ -197,8 +197,8 @@ func TestIdleHardDisksAreRepairedMoreQuickly(t *testing.T) {
 			c.CutPower("store-3")
 			c.Wipe("store-3")
 			c.Start("store-3")
-			for end := c.Runtime.Elapsed() + 30*time.Second; c.Runtime.Elapsed() < end; {
-				if c.Sleep(30 * time.Millisecond); busy {
+			for range 30 {
+				if c.Sleep(time.Second); busy {
 					c.Must(c.Append("default/log", []byte("line")))
 				}
 			}

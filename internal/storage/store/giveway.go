@@ -20,8 +20,18 @@ type traffic struct {
 	appends, countedFrom, busyUntil atomic.Int64
 	// users counts what a hard disk reads and writes for them.
 	users armUse
-	// repairedAt is when it last did either for a repair or a move.
+	// stagingUntil is shortly after its last staged write.
+	stagingUntil atomic.Int64
+	// repairedAt is when it last read or wrote for a repair or a move.
 	repairedAt atomic.Int64
+}
+
+// usersShare leaves users all that they can have of a hard disk that stages appends, however few: each waits for its fsync.
+func (t *traffic) usersShare(now time.Duration) float64 {
+	if now < time.Duration(t.stagingUntil.Load()) {
+		return 1
+	}
+	return t.users.share(now)
 }
 
 func (t *traffic) noteAppend(now time.Duration) {

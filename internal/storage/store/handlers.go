@@ -25,6 +25,9 @@ func (s *Server) append(ctx context.Context, request *AppendRequest) error {
 	now := s.rt.Elapsed()
 	if s.traffic.noteAppend(now); s.HardDisk {
 		s.traffic.users.add(now, ArmTime(seeksForASync, span.Length))
+		if room == slab.SpaceStaged {
+			s.traffic.stagingUntil.Store(int64(now + useMemory))
+		}
 	}
 	return s.engine.Append(ctx, id, slab.Addition{
 		Offset: request.Offset, Frames: request.Frames, Durability: durability, SpaceClass: room, ExpectedBytes: request.ExpectedBytes,

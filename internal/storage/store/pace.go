@@ -53,7 +53,7 @@ func (s *Server) awaitArm(ctx context.Context, seeks int, bytes int64) error {
 func (s *Server) awaitArmForRepair(ctx context.Context, seeks int, bytes int64) error {
 	now := s.rt.Elapsed()
 	s.traffic.repairedAt.Store(int64(now))
-	return s.reserveArm(ctx, RepairCost(seeks, bytes, s.traffic.users.share(now)))
+	return s.reserveArm(ctx, RepairCost(seeks, bytes, s.traffic.usersShare(now)))
 }
 
 // RepairCost is how long a step of a repair holds up the next on a hard disk of whose time users take a share.
