@@ -161,7 +161,7 @@ func (m *archiveModel) relocate(holds []*catalog.Hold) {
 		files = append(files, m.slabs[hold.Slab].residents()...)
 	}
 	slices.SortStableFunc(files, func(a, b *modelFile) int { return cmp.Compare(a.endsAt(), b.endsAt()) })
-	for run := range runsOf(files, (*modelFile).endsAt, m.now, filesSpread) {
+	for _, run := range partedByEnds(files, (*modelFile).endsAt, m.now) {
 		s := m.newSlab(holds[0].Code)
 		for _, f := range run {
 			m.put(f, s)

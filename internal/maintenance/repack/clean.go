@@ -101,7 +101,8 @@ func (c *cleaner) cleanShard(ctx context.Context, shard uint32, s *cleanedShard)
 	}
 	excess := budget.excess()
 	if c.forHardDisks() {
-		failure = errors.Join(failure, c.empty(ctx, shard, excess, answer.Now))
+		movable := slices.DeleteFunc(slices.Clone(excess), func(slab *smallSlab) bool { return !c.keepsWidth(slab.Code) })
+		failure = errors.Join(failure, c.empty(ctx, shard, movable, answer.Now))
 	}
 	pause := min(passPauseFactor*reading, routinePause)
 	if !waits {

@@ -244,3 +244,54 @@ func TestReclaimingLeavesNoDeletedByteOnAnyDisk(t *testing.T) {
 		c.Check(err == nil && progress.Done && swapsSoFar(c) == swaps, "after a later delete: %+v, %d swaps, %v", progress, swapsSoFar(c)-swaps, err)
 	})
 }
+
+// The files of a merge are parted by their ends. If the new slabs seemed alike, they would be merged and parted again for ever.
+func TestMergingComesToRestWhateverTheLifetimes(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		a := newArchive(c)
+		for round := range 2 {
+			for i, days := range []time.Duration{30, 37, 38, 39} {
+				expiry := &entry.Expiry{Ttl: int64(days * 24 * time.Hour)}
+				a.put(fmt.Sprint("default/", round, i), randomBytes(i, 10_000), files.Request{Expiry: expiry})
+			}
+			c.Sleep(45 * time.Second)
+		}
+		c.Sleep(4 * time.Minute)
+		swaps := swapsSoFar(c)
+		c.Sleep(4 * time.Minute)
+		c.Check(swaps > 8 && swapsSoFar(c) == swaps, "in an idle cluster, %d swaps became %d", swaps, swapsSoFar(c))
+		a.verify()
+	})
+}
+
+// No further store will come, so there is nothing to wait for.
+func TestAStripeThatIsWiderThanTheHardDisksAllowIsReclaimed(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 9}, func(c *rig.Cluster) {
+		a, ctx := newArchive(c), context.Background()
+		for i := range 6 {
+			a.put(fmt.Sprint("default/", i), randomBytes(i, 300<<10), files.Request{})
+			_, err := c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_SET_TIER, Name: fmt.Sprint("default/", i), Tier: entry.Tier_TIER_COLD})
+			c.Must(err)
+		}
+		c.Sleep(time.Minute)
+		for i := 4; i <= 9; i++ {
+			c.RestartAsHardDisk(fmt.Sprint("store-", i))
+		}
+		c.Until("health", time.Minute, c.Healthy)
+		c.Check(c.Extents("default/1")[0].Chunk.Code.Width() == 9 && a.slabs() == 1, "%d slabs, and a file of %v", a.slabs(), c.Extents("default/1"))
+		secret := a.contents["default/0"][900:932]
+		a.remove("default/0")
+		c.Check(a.onADisk(secret), "the secret has gone by itself")
+		c.Must(c.Repacker.Reclaim(ctx))
+		c.Until("the end", 2*time.Minute, func() bool {
+			progress, err := c.Repacker.Reclaiming(ctx)
+			c.Check(progress.WaitsFor == "", "it waits for %s", progress.WaitsFor)
+			return err == nil && progress.Done
+		})
+		c.Sleep(time.Minute)
+		c.Check(!a.onADisk(secret) && c.Extents("default/1")[0].Chunk.Code.Striped(), "the secret is still on a disk, or the file is %v", c.Extents("default/1"))
+		a.verify()
+	})
+}

@@ -91,7 +91,7 @@ func (m *merger) mergeShard(ctx context.Context, shard uint32, s *smallSlabs) er
 		plan.shortLength = shortLength
 	}
 	for _, merge := range plan.of(slices.Collect(maps.Values(s.known))) {
-		if !merge.bulk || m.mayMoveInBulk(m.name, shard, merge.slabs[0].Code) && m.shortLength() >= shortLength {
+		if code := merge.slabs[0].Code; !merge.bulk || m.mayMoveInBulk(m.name, shard, code) && m.keepsWidth(code) && m.shortLength() >= shortLength {
 			err = errors.Join(err, m.merge(ctx, shard, merge))
 		}
 		s.watchEnd.Store(int64(m.rt.Elapsed() + watchLength))

@@ -60,12 +60,29 @@ func worthMerging(h *catalog.Hold, now int64) bool {
 	return !endsWithin(h, now, shortestBulkLife) || !endsWithin(h, now, shortestMergedLife) && isSmall(h)
 }
 
-// runsOf cuts things that are sorted by their ends into runs that end within 1/spread of the time that the first has left.
-func runsOf[T any](sorted []T, end func(T) int64, now, spread int64) iter.Seq[[]T] {
-	return func(yield func([]T) bool) {
+// endTogether reports whether two ends are within 1/spread of the time that is left to the earlier.
+func endTogether(earlier, later, now, spread int64) bool {
+	return later-earlier <= max(earlier-now, int64(shortestMergedLife))/spread
+}
+
+// partedByEnds cuts files that are sorted by their ends into those that share a new slab. A slab ends with its last file, so the cuts
+// are measured from that. Otherwise two of the new slabs could be alike, and would be merged and parted again for ever.
+func partedByEnds[T any](sorted []T, end func(T) int64, now int64) (parts [][]T) {
+	for rest := sorted; len(rest) > 0; {
+		last := end(rest[len(rest)-1])
+		first := slices.IndexFunc(rest, func(file T) bool { return endTogether(end(file), last, now, filesSpread) })
+		parts, rest = append(parts, rest[first:]), rest[:first]
+	}
+	slices.Reverse(parts)
+	return parts
+}
+
+// runsOf cuts slabs that are sorted by their ends into runs that end together with the first.
+func runsOf(sorted []*smallSlab, now int64) iter.Seq[[]*smallSlab] {
+	return func(yield func([]*smallSlab) bool) {
 		for rest := sorted; len(rest) > 0; {
-			first, count := end(rest[0]), 1
-			for width := max(first-now, int64(shortestMergedLife)) / spread; count < len(rest) && end(rest[count])-first <= width; {
+			first, count := endOf(rest[0].Hold, now), 1
+			for count < len(rest) && endTogether(first, endOf(rest[count].Hold, now), now, slabsSpread) {
 				count++
 			}
 			if !yield(rest[:count:count]) {
@@ -85,7 +102,7 @@ func alike(slabs []*smallSlab, now int64) (groups [][]*smallSlab) {
 	}
 	for _, code := range slices.Sorted(maps.Keys(byCode)) {
 		slices.SortFunc(byCode[code], func(a, b *smallSlab) int { return cmp.Or(cmp.Compare(end(a), end(b)), cmp.Compare(a.Slab, b.Slab)) })
-		groups = slices.AppendSeq(groups, runsOf(byCode[code], end, now, slabsSpread))
+		groups = slices.AppendSeq(groups, runsOf(byCode[code], now))
 	}
 	return groups
 }

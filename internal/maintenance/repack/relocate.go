@@ -66,15 +66,19 @@ func (r *relocator) mayMoveInBulk(name string, shard uint32, code entry.Code) bo
 	return rank(nodes, name, shard) == 0 && r.hasLeisure(shard) && bulkWaitsFor(nodes, code) == ""
 }
 
+// keepsWidth is asked before a relocation that no promise calls for. A stripe may be wider than the hard disks allow.
+func (r *relocator) keepsWidth(code entry.Code) bool {
+	return placement.RepackCode(r.meta.Roster()) >= code
+}
+
 // bulkWaitsFor says what must come before slabs of a code are rewritten in bulk, if anything.
 func bulkWaitsFor(nodes *roster.Roster, code entry.Code) string {
-	givenUp := func(store string) bool { return nodes.Node(store).GetGivenUp() }
 	switch {
 	case len(nodes.AwayZones()) > 0:
 		return "the zone that is away"
 	case placement.Full(nodes):
 		return "room on the stores"
-	case placement.RepackCode(nodes) < min(code, placement.LastingCode(nodes, givenUp)):
+	case placement.RepackCode(nodes) < min(code, placement.LastingColdCode(nodes)):
 		return "enough stores to write stripes as wide as before"
 	case placement.AllEmptiedAt(nodes) != 0:
 		return "a store that has not started on an empty folder or an old copy"
@@ -120,7 +124,7 @@ func (r *relocator) relocate(ctx context.Context, shard uint32, what relocation)
 	if what.bulk && len(residents) > 0 {
 		task.Sleep(ctx, r.rt, r.pace.Reserve(r.rt.Elapsed(), r.costOf(what.holds)))
 	}
-	for run := range runsOf(joined(residents), (*catalog.BackRef).GetEndsAt, r.rt.Now().UnixNano(), filesSpread) {
+	for _, run := range partedByEnds(joined(residents), (*catalog.BackRef).GetEndsAt, r.rt.Now().UnixNano()) {
 		failure = errors.Join(failure, r.moveTogether(ctx, shard, run, ids, what.bulk))
 	}
 	return failure

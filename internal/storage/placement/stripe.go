@@ -23,6 +23,11 @@ func LastingCode(current *roster.Roster, lost func(store string) bool) entry.Cod
 	return widestOn(current.WithRole(config.Store), func(n *roster.Node) bool { return n.InService() && !lost(n.Name) })
 }
 
+// LastingColdCode is ColdCode for when all stores are up and have room, but for those that are given up.
+func LastingColdCode(current *roster.Roster) entry.Code {
+	return widestOn(BulkStores(current), func(n *roster.Node) bool { return n.InService() && !n.GivenUp })
+}
+
 func widestOn(stores []*roster.Node, usable func(*roster.Node) bool) entry.Code {
 	for code := entry.WidestCode; code.Striped(); code-- {
 		if hasPlaces(code.Width(), stores, stripeCaps(code, stores), usable) {
