@@ -1849,3 +1849,20 @@ Two stores of a slab were slowed, and the gateway was killed, and paused for 25 
 | `-race -short` of `chunks`, `placement`, `store` and `files` | Passed |
 | `test/faults` | **Failed.** In `TestPromisesHoldWhileTheClusterChanges`, `node drain` ended with "the gateway stalled". `TestPromisesHoldUnderFaults` was cut off after 24 minutes. Neither came to judge its history |
 | With the fixes of [the root group's forks](bugs/catching-up-misleads-a-deposed-leader.md#the-second-reading): `meta`, `raftgroup`, the simulation and 60 new seeds from 148000 | Passed |
+
+## Reclaiming, merging and the stores' scrub
+
+On 29c494e8, at a load of 200 to 850. Once each. A model of all files judged each read, and the nodes' folders were searched for marks in the deleted bytes.
+
+| run | result |
+|---|---|
+| three SSDs and six hard disks: 2,481 writes and reads of all kinds, beside repeated reclaims and 12 kills and pauses of the repacker, meta nodes and stores. With a trash, retained files, links and unfinished uploads | Held. No wrong byte, no deleted mark left, and searches and reads by time were unchanged. But the reclaim **named a wait that did not exist** |
+| the same from 87df9c45, upgraded node by node under that load, with 5 more faults | Held, with the same false wait |
+| an idle cluster with lifetimes of 30, 37 and 38 days | **Failed:** [it merged two slabs again and again](large-slabs.md#what-failed). Mended |
+| stripes of 6+3, after six of nine stores became hard disks | **Failed:** the reclaim did not end. Mended |
+| a store is killed as its scrub finds rot | Held: the copy was replaced 34 s after its restart |
+| a reclaim beside a frame that is lost in all copies | The other files were moved. The slab stayed until the hurt file was deleted, as documented, but `waits_for` did not name the cause |
+| `test/lifecycle` | **Did not finish** in ten minutes. `TestEveryFounderIsReplacedUnderLoad` **failed:** a removal was rightly refused, but with the exit code for an uncertain write, probably as a first attempt had got no answer |
+| `-race -short` of `repack`, `repair`, `inventory` and `store` | Passed |
+
+No merge of long slabs ran on real processes here, nor on a nearly full disk.
