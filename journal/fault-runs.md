@@ -1866,3 +1866,19 @@ On 29c494e8, at a load of 200 to 850. Once each. A model of all files judged eac
 | `-race -short` of `repack`, `repair`, `inventory` and `store` | Passed |
 
 No merge of long slabs ran on real processes here, nor on a nearly full disk.
+
+## The cheaper commit path, by a tester
+
+Of 29c494e8, once each, on 32 cores at a load of 250 to 900. The outside checks had further episodes. **No run came near a peak:** none saved over 5,000 appends a second, so the longer log never filled.
+
+| run | result |
+|---|---|
+| a folder's disk loses power just after `sync` has uploaded it | **Failed** twice of twice: a download called files of zeros unchanged. [Mended](sync.md); held with 3 and 1,000 files |
+| the meta nodes' disks stand still, then they and all witnesses lose power, eight times | Held for 178,281 appends. Whether a leader adopted a tail was not verified |
+| all witnesses lose power, and all meta folders go back by 2 ms to 1 s | Five runs held: the cluster stopped, and lost nothing on the right folders. A sixth **failed** by the checker's fault, whose copy of a folder was not durable |
+| meta nodes and stores change between 87df9c45 and this program, both ways, by kills and power cuts | Held for 15 faults at 259 appends a second. A first run at 1,200 overloaded the old gateways, and has **no verdict** |
+| the same with kills and pauses, against a model of overwrites, repacks and the trash | Held for 1,612 steps and 15 faults. At first it **failed,** as it does on 87df9c45 alone: the model put a file in the trash when an upload copied it onto itself |
+| a meta node is paused for 25 s, without power for 100 s, and cut off for 45 s | Held for 255,768 appends. Writes nearly stood still for 30 s after the power came back; the cause was not found. A first run ended before its faults |
+| one is paused for 170 s at 5,000 appends a second, beside a client that reads each of its appends | No stale read. The others reached 924 MB, but one took 876 MB without any fault. A run at 40,000 was overloaded before the pause |
+| `make test-memory` | Passed |
+| `test/upgrade`; the catalog under the race detector | **Stopped** after 23 minutes. The first had passed 25 tests and failed none, and the second has no verdict |
