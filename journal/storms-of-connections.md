@@ -33,3 +33,11 @@ This was timed only on a test's clock (`TestAnAppendLeavesOnlyAGatewayThatAloneI
 The price: the driver follows the same rule but never repeats, so with several gateways a stall of 0.4 s now fails the requests that wait there.
 
 Not built: a 503 at once for the writes themselves. A gateway cannot tell that it is cut off from an election, in which a client with one gateway is better served by waiting. `/readyz` also does not see stores that are out of reach.
+
+## A driver that stays behind
+
+With three cores at 55,000 a second, the driver stayed behind after a pause of a second. Its queue was its own: 4,600 to 7,500 sockets held unread answers, and under 400 held unread requests at the gateway.
+Each request that waited for a connection made a context and queued for the turn to dial, which with the dials took 18 % of its profile. Now one goroutine dials for each gateway, and a request waits on a channel.
+
+At 45,000 a second, in two pairs of runs, the driver took 49.4 and 45.4 µs an append before, and 46.6 and 42.5 after. The median was 3.6 and 1.2 s before, and 3.3 and 0.35 after; the host withheld cores in the first pair.
+**That is no cure:** a driver of three cores is too small for such rates, and has no room to catch up.

@@ -54,13 +54,16 @@ type server struct {
 	// trust is nil for plain HTTP.
 	trust *tls.Config
 
-	waiting atomic.Int64 // requests
-	watched sync.Once
+	waiting  atomic.Int64 // requests
+	dialling atomic.Int64
+	watched  sync.Once
 
 	mu   task.BriefMutex
 	idle []*connection // by age; using the youngest keeps few of them in the caches
 	// waiters are the requests that have found none idle, the first of them first.
-	waiters []*waiter
+	waiters []waiter
+	// hasDialer is set while a goroutine dials for them.
+	hasDialer bool
 	// The connections close when life ends.
 	life    context.Context
 	endLife context.CancelFunc
@@ -212,12 +215,14 @@ func (s *server) take(now time.Time) *connection {
 func (s *server) put(link *connection) {
 	link.idleSince = time.Now()
 	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(s.waiters) > 0 {
-		s.handOver(link, nil)
-	} else {
+	if len(s.waiters) == 0 {
 		s.idle = append(s.idle, link)
+		s.mu.Unlock()
+		return
 	}
+	next := s.nextWaiter()
+	s.mu.Unlock()
+	next <- handed{link: link}
 }
 
 // fail also drops the idle connections: if the server died, each of them would
@@ -225,11 +230,12 @@ func (s *server) put(link *connection) {
 func (s *server) fail(choice *balance.Gateway, after time.Duration, cause error) {
 	choice.Failed(after)
 	s.mu.Lock()
-	stale := s.idle
-	for s.idle = nil; len(s.waiters) > 0; {
-		s.handOver(nil, cause)
-	}
+	stale, waiters := s.idle, s.waiters
+	s.idle, s.waiters = nil, nil
 	s.mu.Unlock()
+	for _, w := range waiters {
+		w <- handed{failure: cause}
+	}
 	for _, link := range stale {
 		link.close()
 	}
