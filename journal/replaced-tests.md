@@ -1914,3 +1914,8 @@ Two things were wider than their cause. The check that a refusal has no first li
 
 No test was weakened, as a tester who had not written the change has checked. The catalog's harness skips the decision after a freeze that a retention refuses, as a gateway does, and the simulation counts that refusal as certain.
 The harness has since been made to pass on the revision of the freeze, also as a gateway does.
+
+## With clients that probe /readyz
+
+A second model **accepted these,** by reading. Four of the client's fakes answer `/readyz` where they answered `/healthz`, with the same assertions.
+`TestAGatewayThatFreezesWhileARequestWaitsIsLeftPromptly` allows 0.5 s instead of 2, on a test's clock, so a busy machine cannot fail it. The driver's echo server only drops a header from its answer to a probe.

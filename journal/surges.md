@@ -146,3 +146,24 @@ So the end of the known bug rests on the models. Judging a long queue by the mea
 | `batch-flood` | 453 | 112 | 527, then 500 |
 
 That is still far over twice the usual wait. And a flood that repeats each refusal at once now gets two fifths less through.
+
+## A hiccup after a rise
+
+[On separate machines](one-cell.md), one gateway refused 725 appends at a sustainable 60,000 a second. Its log names `small_writes`, and the last of three drivers had begun 5 s before.
+So the median of ten seconds probably still stood at 40,000, and a hiccup of 0.2 s passed for a surge. A model with such a rise and hiccup refused 777. The usual rate is now the higher of two medians, of ten seconds and of two, and the model refuses none.
+
+## A queue that was learnt
+
+In a model of a starved cluster (25,000 a second, standing still for up to 160 ms at a time, 8,192 writes in flight at most), the shedder learnt its own queue as the usual latency, and then never refused again.
+Now writes that mostly take over 100 ms, second after second, are probed whatever is usual (`lasting.go`), and a queue that a probe has found counts as slow from then on.
+
+Twelve loads of 70 s, most with a cluster that becomes slower at second 25. The figure is the slowest answer of the last 7 s, in the worst load:
+
+| | seconds |
+|---|---|
+| before (three seeds; the output ended within the tenth load) | 28.8, and rising |
+| a probe after 10 s (three seeds) | 6.5 |
+| and after 2 s if there has just been an overload (one seed; chosen) | 3.0 |
+
+So shedding still lapses there, and **the bound of 200 ms is not met.** The first of those two also learnt no latency while the assured rate kept more in flight than the limit.
+That was dropped on paper: if disks slow down during a surge, the limit could then never rise again.

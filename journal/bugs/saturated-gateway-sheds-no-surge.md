@@ -13,3 +13,6 @@ Until then the gateway gets the same requests at the same times with the surge a
 may refuse what is left of a pause's backlog by then.
 
 **Tests.** `TestASurgeIsShedThoughTheGatewayWasSaturatedBefore`, `TestAClusterThatHasBecomeTooSlowIsShed`.
+
+**It is open again, in a narrower form.** [A second look](../surges.md#a-queue-that-was-learnt) showed that the fix missed any queue that the clients' connections keep under 2.5 times the usual latency.
+Such a queue is now probed if it takes over 100 ms. A shorter one is still missed: `TestAShortQueueIsShedThoughItsClientsFallBehind` has 2,048 writes in flight at 41 ms, and its clients fall 12 s behind without a refusal.

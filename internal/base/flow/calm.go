@@ -5,6 +5,8 @@ import "slices"
 const (
 	// A Shedder remembers mostSamples, and knows little of the load with under fewestSamples.
 	mostSamples, fewestSamples = 200, 30
+	// recentSamples take two seconds.
+	recentSamples = 40
 	// A load of under a restShare of the present one tells little about it.
 	restShare = 0.1
 )
@@ -16,8 +18,11 @@ func (c *calmRates) add(rate float64) { *c = append(c.latest(mostSamples-1), rat
 
 func (c calmRates) latest(count int) calmRates { return c[max(len(c)-count, 0):] }
 
-// usual is the median. A mean would follow the start of a surge, and lag behind a load that has only just begun.
-func (c calmRates) usual() float64 {
+// usual is a median. A mean would follow the start of a surge, and lag behind a load that has only just begun.
+// A higher rate is usual as soon as it has been served for a second, or the next hiccup would pass for a surge.
+func (c calmRates) usual() float64 { return max(c.median(), c.latest(recentSamples).median()) }
+
+func (c calmRates) median() float64 {
 	if len(c) == 0 {
 		return 0
 	}

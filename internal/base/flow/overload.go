@@ -9,6 +9,7 @@ import "time"
 //   - In a surge, more has come since the queue began than the usual rate explains. That is known within a tenth of a second.
 //   - Any other queue may stand for seconds. If it is not being worked off by then, a probe halves the rate for a
 //     moment, as BBR's does. If that ends the slowness, it was a queue. If not, it is the usual latency from now on.
+//     Long latencies are probed even if they are usual (lasting.go).
 const (
 	// So many writes may always be in flight, and so many requests, however large. None is refused while fewer than
 	// sparedRequests are in flight or wait. So clients that have few connections, and wait for their answers, are only slowed down.
@@ -69,7 +70,8 @@ type overload struct {
 	// sample counts the latest writes, and congestion all since the last sample without a queue began.
 	sample, congestion counts
 	// stood is for how long samples have shown a queue. A pause makes one long sample, and so does not count.
-	stood time.Duration
+	stood   time.Duration
+	lasting lasting
 }
 
 // counts counts the writes since some moment.
@@ -87,7 +89,7 @@ func (c counts) perSecond(count int, now time.Duration) float64 {
 func (c counts) mean(sum time.Duration) time.Duration { return sum / time.Duration(c.ended) }
 
 func newOverload(now time.Duration) overload {
-	return overload{sample: counts{since: now}, congestion: counts{since: now}}
+	return overload{sample: counts{since: now}, congestion: counts{since: now}, lasting: lasting{patience: longestPause}}
 }
 
 // hasRoom reports whether another request may be in flight.
@@ -124,6 +126,7 @@ func (o *overload) end(now, latency time.Duration, writes, keys int) {
 	if latency > o.target() {
 		o.sample.slow += writes
 	}
+	o.lasting.end(now, latency+o.backlogWait, writes, o.inFlight+o.backlog > leastLimit && o.requests+o.backlog >= sparedRequests)
 	if now-o.sample.since >= sampleTime {
 		o.judge(now, keys)
 		o.sample = counts{since: now}
@@ -149,7 +152,12 @@ func (o *overload) judge(now time.Duration, keys int) {
 	}
 	rate, slow := o.sample.perSecond(o.sample.ended, now), o.sample.slow > o.sample.ended/2
 	o.served += (rate - o.served) / 10
+	if o.lasting.needsProbe() && o.limit == 0 {
+		o.probe(now, o.lasting.latency)
+		return
+	}
 	if o.limit > 0 {
+		o.lasting.patience = shortestPatience
 		o.moveLimit(slow)
 		return
 	}
@@ -214,10 +222,14 @@ func (o *overload) judgeQueue(now time.Duration, keys int) {
 	case !starting && rate > surgeFactor*usual:
 		o.impose(now, max(assuredOfUsual*usual, assuredOfSurge*served))
 	case o.stood > longestPause, o.stood > probeAfter && (starting || o.served < surgeFactor*usual):
-		o.impose(now, o.served/2)
-		o.probedLatency = o.sample.mean(o.sample.latencies + o.sample.backlogWaits)
-		o.probeUntil = now + min(probeLatencies*o.sample.mean(o.sample.latencies), probeAfter) + sampleTime
+		o.probe(now, o.sample.mean(o.sample.latencies+o.sample.backlogWaits))
 	}
+}
+
+func (o *overload) probe(now, latency time.Duration) {
+	o.impose(now, o.served/2)
+	o.probedLatency = latency
+	o.probeUntil = now + min(probeLatencies*o.sample.mean(o.sample.latencies), probeAfter) + sampleTime
 }
 
 func (o *overload) endProbeIfDue(now time.Duration) {
@@ -226,7 +238,8 @@ func (o *overload) endProbeIfDue(now time.Duration) {
 	}
 	latency := o.sample.mean(o.sample.latencies) // It may be less than the usual load can have.
 	o.usualLatency, o.probeUntil, o.limit = max(o.usualLatency, latency), 0, 0
-	if latency < o.probedLatency*2/3 {
+	if o.lasting.probed(); latency < o.probedLatency*2/3 {
+		o.usualLatency = min(o.usualLatency, time.Duration(float64(o.probedLatency)/slowFactor)) // That queue must count as slow from now on.
 		o.impose(now, assuredOfServed*o.served)
 	}
 }

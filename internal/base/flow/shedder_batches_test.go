@@ -43,9 +43,13 @@ type startSignal struct{ task.Signal }
 
 func (s startSignal) Start() { s.Notify() }
 
-// write sends single writes through Begin, as the event loop does.
 func (c *cell) write(key flow.Key, writes int) {
-	o := outcome{key: key, due: c.rt.Elapsed()}
+	c.finish(outcome{key: key, due: c.rt.Elapsed()}, writes)
+}
+
+// finish sends single writes through Begin, as the event loop does.
+func (c *cell) finish(o outcome, writes int) {
+	key := o.key
 	var permit flow.Permit
 	var err error
 	if started := task.NewSignal(); writes > 1 {
