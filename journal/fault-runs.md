@@ -1796,6 +1796,14 @@ Stores and meta nodes were paused for 20 ms to 1.5 s. Each file was then compare
 | 40 s over TLS with the fix, and two kills | Out of time while reading back |
 | `TestPromisesHoldWhileTheClusterChanges` | **Out of time** in its last reading, after all 17 faults. So `saved` and `lines kept` lack files; the others held, `primed reads` in 96 cases |
 
+## Overload, and leaving a gateway
+
+| run | result |
+|---|---|
+| 64 writers of the Go client over HTTPS to two gateways, each with 300 stalled handshakes. A gateway or a meta node was paused for 1.5 s, ten times | Held: 99,577 appends, each once and in order. None failed, and the slowest took 0.6 s |
+| `test/attacks`, at cb8d386f | Passed |
+| `-race -short` of `flow`, `httpserver`, `client/...` and `bench/...`, at a load average of up to 800 | **Two tests of `client` failed** with "the gateway stalled", which ended that package; the other packages passed. A second run of `client` was void, as its program did not build during a rebase |
+
 ## The outside checks on the rebuilt data and commit paths
 
 On 32 cores that other work kept at a load of 100 to 600. Once each. The main job's 11,000 requests a second turn on primers, the event loop, hot files and the one leader.

@@ -167,3 +167,6 @@ Twelve loads of 70 s, most with a cluster that becomes slower at second 25. The 
 
 So shedding still lapses there, and **the bound of 200 ms is not met.** The first of those two also learnt no latency while the assured rate kept more in flight than the limit.
 That was dropped on paper: if disks slow down during a surge, the limit could then never rise again.
+
+**Real processes showed no gain in waiting.** At 30,000 a second for 40 s, with one core for the other nodes, the program before refused nothing in the last 20 s and ended 4.1 s behind (median).
+Of two runs now, one began on a crawling cluster, was 10 s behind, shed from then on and ended at 0.3 s. The other refused nothing from second 10 to 30, and ended at about 5 s. The cluster's speed differed too much between the runs to tell what the probes cost.
