@@ -28,7 +28,10 @@ func TestNoRequestOfAnAdminGetsRoundARetention(t *testing.T) {
 		admin("PUT "+key, string(tenBytes)).Want(t, 200)
 	}
 	admin("DELETE kept/trashed", "").Want(t, 204)
-	in.configure(`{"rules": [{"prefix": "kept/", "retain_seconds": 86400, "ttl_seconds": 1, "existing": true}, {"prefix": "kept/n", "retain_seconds": 1}]}`).Want(t, 200)
+	// No retention covers a file in the trash, so that one gets a life which outlasts the test.
+	in.configure(`{"rules": [{"prefix": "kept/", "retain_seconds": 86400, "ttl_seconds": 1, "existing": true}, {"prefix": "kept/n", "retain_seconds": 1},
+		{"prefix": "kept/t", "ttl_seconds": 3600}]}`).Want(t, 200)
+	time.Sleep(time.Second) // All other TTLs have now run out.
 	admin("PUT kept/new", string(tenBytes), "Quarry-TTL: 1").Want(t, 200)
 	admin("POST linked?link=B/kept/link", "").Want(t, 200)
 	admin("POST renamed?rename=B/kept/renamed", "").Want(t, 200)

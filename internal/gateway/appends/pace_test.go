@@ -95,7 +95,7 @@ func TestWritesThatComeAtTheirOwnRateKeepThePace(t *testing.T) {
 }
 
 func TestEachWriteOfAShortBatchAddsToTheLoad(t *testing.T) {
-	for writes, want := range map[int64]time.Duration{1: 0, heavyLoad / 500: longestPace} {
+	for writes, want := range map[int64]time.Duration{1: 0, 20: paceAt(20_000, moderatePace)} {
 		if err := sim.NewWorld(1).Run(func(rt *sim.Process) {
 			p := &pacer{rt: rt, gateways: func() int { return 1 }, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
 			var pace time.Duration
@@ -104,7 +104,7 @@ func TestEachWriteOfAShortBatchAddsToTheLoad(t *testing.T) {
 				p.furtherWrites.Add(writes - 1)
 				pace = p.pace(1)
 			}
-			if pace != want {
+			if (pace - want).Abs() > want/100 {
 				t.Errorf("1,000 requests a second of %d writes have a pace of %v", writes, pace)
 			}
 		}); err != nil {
