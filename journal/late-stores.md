@@ -87,4 +87,5 @@ A store that is alone in one of three racks is waited for, up to 40 ms.
 
 A restarted store reserved only the stored length of its staged copies, although [primed records](primed-staging.md) grow in their repack. In a test, 2.5 MB stayed free where 4.7 were needed.
 It now asks the shards' holds what compression has saved on the live records, and reserves that too. That is too much for records whose repack compresses as well, but only until they are repacked.
+In a simulation with repacking paused, a restarted store that held only compressed ingest called itself full at 13 %. It took writes again within a minute of repacking. That is not mended.
 Writing the exact growth beside each copy would have cost each batch another write.

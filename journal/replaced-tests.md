@@ -1919,3 +1919,13 @@ The harness has since been made to pass on the revision of the freeze, also as a
 
 A second model **accepted these,** by reading. Four of the client's fakes answer `/readyz` where they answered `/healthz`, with the same assertions.
 `TestAGatewayThatFreezesWhileARequestWaitsIsLeftPromptly` allows 0.5 s instead of 2, on a test's clock, so a busy machine cannot fail it. The driver's echo server only drops a header from its answer to a probe.
+
+## Primed reads, and three tests that met other changes
+
+`test/faults` and `test/upgrade` took a staged extent for primed if its encoding was `zstd`, which `?layout` no longer says. They now ask whether it is stored shorter than it reads. A second model **accepted both,** by reading: the same extents count.
+
+Three tests of one day failed once other changes of that day had landed. None is a fault test, and no second model has read these changes.
+
+- `TestEachWriteOfAShortBatchAddsToTheLoad` expected the longest pace at 120,000 writes a second, where the pace now falls again. It asks for that of 20,000, within 1 %.
+- The planted bug "a rename replaces a retained file" follows its line.
+- `TestNoRequestOfAnAdminGetsRoundARetention` gave a file in the trash a TTL of one second, and so failed if it took longer to restore it. That file now has an hour, and the test waits out the other TTLs.
