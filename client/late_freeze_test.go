@@ -3,7 +3,9 @@ package client_test
 import (
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -40,4 +42,39 @@ func TestAGatewayThatFreezesWhileARequestWaitsIsLeftPromptly(t *testing.T) {
 			}
 		})
 	}
+}
+
+// hiccupNetwork answers nothing until endsAt, but for the first probe of a gateway that has no request, which repeats an earlier verdict.
+type hiccupNetwork struct {
+	endsAt   time.Time
+	first    sync.Once
+	host     string
+	repeated atomic.Bool
+	requests atomic.Int32
+}
+
+func (n *hiccupNetwork) RoundTrip(request *http.Request) (*http.Response, error) {
+	n.first.Do(func() { n.host = request.URL.Host })
+	if request.URL.Path == "/readyz" && request.URL.Host != n.host && !n.repeated.Swap(true) {
+		return httptest.NewRecorder().Result(), nil
+	}
+	if strings.HasSuffix(request.URL.Path, "/logs") {
+		n.requests.Add(1)
+	}
+	select {
+	case <-time.After(time.Until(n.endsAt)):
+		return httptest.NewRecorder().Result(), nil
+	case <-request.Context().Done():
+		return nil, request.Context().Err()
+	}
+}
+
+func TestNoGatewayIsLeftForAHiccupOfTheWholeCluster(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := &hiccupNetwork{endsAt: time.Now().Add(800 * time.Millisecond)}
+		c := must(client.New(client.Cluster{Gateways: []string{"http://one", "http://two"}}, client.Options{Transport: network}))
+		if err := c.CheckBucket(t.Context(), "logs"); err != nil || network.requests.Load() != 1 {
+			t.Errorf("the request was sent %d times, and ended with %v", network.requests.Load(), err)
+		}
+	})
 }

@@ -14,8 +14,8 @@ import (
 )
 
 // longOutage is a network on which one batch of appends gets no answer, and an hour
-// then passes. As the real cluster does not live through that hour, it gets a new
-// idempotency key with each attempt, which is as if it had forgotten the last.
+// then passes. As the real cluster does not live through that hour, it gets other
+// idempotency keys afterwards, which is as if it had forgotten the earlier ones.
 type longOutage struct {
 	armed, lands bool
 	meanwhile    func()
@@ -28,7 +28,12 @@ func (o *longOutage) RoundTrip(request *http.Request) (*http.Response, error) {
 	if request.URL.Path != "/v1/appends" {
 		return http.DefaultTransport.RoundTrip(request)
 	}
-	body := idempotencyKey.ReplaceAllString(string(must(io.ReadAll(request.Body))), "Idempotency-Key: "+rand.Text())
+	body := idempotencyKey.ReplaceAllStringFunc(string(must(io.ReadAll(request.Body))), func(field string) string {
+		if o.passed == 0 {
+			return field
+		}
+		return "Idempotency-Key: " + strings.ToLower(strings.TrimPrefix(field, "Idempotency-Key: ")) // The client's keys are in upper case.
+	})
 	request = request.Clone(request.Context())
 	if o.armed && !o.lands {
 		body = strings.Repeat("?", len(body))

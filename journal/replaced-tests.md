@@ -1929,3 +1929,9 @@ Three tests of one day failed once other changes of that day had landed. None is
 - `TestEachWriteOfAShortBatchAddsToTheLoad` expected the longest pace at 120,000 writes a second, where the pace now falls again. It asks for that of 20,000, within 1 %.
 - The planted bug "a rename replaces a retained file" follows its line.
 - `TestNoRequestOfAnAdminGetsRoundARetention` gave a file in the trash a TTL of one second, and so failed if it took longer to restore it. That file now has an hour, and the test waits out the other TTLs.
+
+## A shipper's forgotten keys
+
+`TestAShipperOutlastsItsIdempotencyKeys` failed twice on a busy machine, with a line stored once too often. Its network gave *every* attempt a new idempotency key, so any attempt that the client gave up and repeated was stored twice, which no cluster does.
+The likely reason for such an attempt was a fault of the client, and is mended: in a hiccup of the whole cluster it left a sound gateway, as another repeated its last verdict on `/readyz`. It now asks that one twice (`TestNoGatewayIsLeftForAHiccupOfTheWholeCluster`).
+The network now changes the keys once, at the outage. The cases and their expected contents are the same.

@@ -148,14 +148,17 @@ func (g *Gateway) failsAlone() bool {
 	defer cancel()
 	var witnessed atomic.Bool
 	go func() {
-		if took, answered := g.anotherAnswers(ctx); answered {
-			witnessed.Store(true)
-			patience := max(leastPatience, patienceFactor*max(took, g.latency.value()))
-			select {
-			case <-time.After(began + patience - g.now()):
-				cancel()
-			case <-ctx.Done():
-			}
+		took, answered := g.anotherAnswers(ctx)
+		if !answered {
+			return
+		}
+		witnessed.Store(true)
+		if !lasts(ctx, began+max(leastPatience, patienceFactor*max(took, g.latency.value()))-g.now()) {
+			return
+		}
+		// A gateway repeats its verdict for a quarter of a second. If the whole cluster has a hiccup, only a second probe meets it.
+		if took, answered = g.anotherAnswers(ctx); answered && lasts(ctx, patienceFactor*took) {
+			cancel()
 		}
 	}()
 	if g.answersAnyProbe(ctx) {
@@ -163,6 +166,16 @@ func (g *Gateway) failsAlone() bool {
 		return false
 	}
 	return witnessed.Load()
+}
+
+// lasts waits, and reports whether ctx is still alive then.
+func lasts(ctx context.Context, wait time.Duration) bool {
+	select {
+	case <-time.After(wait):
+		return true
+	case <-ctx.Done():
+		return false
+	}
 }
 
 func (g *Gateway) heardLately() bool {
