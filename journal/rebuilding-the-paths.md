@@ -1,6 +1,6 @@
 # Measuring the rebuilt paths
 
-The paths of an append were rebuilt after 87df9c45, with the aim of 150,000 settled appends a second. **The aim is missed, and no full run of the new code settled.**
+The paths of an append were rebuilt after 87df9c45, with the aim of 150,000 settled appends a second. [Later runs](where-the-time-goes.md) settled; these are the first. **The aim is missed, and no full run of the new code settled.**
 An append costs a third less CPU and under half the disk's bytes, at a higher rate. 80,000, 90,000 and 100,000 a second got through without a failure, but with a p99 of 54, 85 and 758 ms.
 No lower rate had a full run, and no run lasted 15 minutes.
 

@@ -55,6 +55,28 @@ Sending goes over loopback, and counts as computing. It was not measured apart.
 | 0 | 152 | the first append of each connection, first slabs, cold heaps |
 | 42, 47 | 60, 64 | collections beside a wave of repacks |
 
+## Beside the last release
+
+Six full runs on one machine, in this order, with the driver of c090a2f0 on ten cores. A warm-up of 40 s at 90,000 came first, with a p99 of 95. No request failed, and no answer was wrong.
+
+| commit | rate; minutes | verdict | p50 | p99 | p99.9 | CPU: gateway, meta nodes, stores, repacker | disk, kB | stolen |
+|---|---|---|--:|--:|--:|---|--:|--:|
+| 87df9c45 | 50,000; 2 | settled | 13.7 | 27 | 46 | 95, 108, 44, 22 | 6.35 | 0.01 |
+| c090a2f0 | 90,000; 5 | settled | 13.9 | 37 | 129 | 62, 53, 21, 16 | 2.96 | 0.01 |
+| 87df9c45 | 50,000; 2 | settled | 14.6 | 27 | 42 | 102, 107, 43, 22 | 6.28 | 0.03 |
+| c090a2f0 | 90,000; 5 | settled | 13.8 | 32 | 137 | 62, 53, 21, 16 | 2.95 | 0.01 |
+| 87df9c45 | 50,000; 2 | **missed** | 14.0 | 91 | 161 | 94, 96, 40, 21 | 6.22 | 0.01 |
+| c090a2f0 | 90,000; 5 | settled | 14.3 | 31 | 130 | 63, 55, 22, 16 | 2.95 | 0.02 |
+
+The p99 of each ten seconds at 90,000:
+
+    74 24 24 22 22 23 22 24 27 26 61 31 29 44 39 34 106 29 68 30 92 28 25 45 73 32 72 24 27 177
+    70 23 26 25 24 23 23 24 24 23 26 24 28 24 29 32 129 27 31 26 139 26 27 81 40 34 142 31 34 35
+    95 27 26 27 28 26 32 25 32 26 26 29 32 26 26 28 24 28 70 27 197 28 29 29 32 31 31 42 90 26
+
+The stalls still gather in the second half, so **fifteen minutes may not settle.** Each run's two worst came with 5,000 to 23,000 page faults a second in a meta node, where 200 are usual, and mostly with a collection.
+The CPU of an append is what e3c351df took at this rate, and the disk's bytes are 5 % more. So the rate settles for the shorter waits alone: the cuts in the gateway and in applying do not show at full size, or were spent on smaller batches and finer timers.
+
 ## What each change gained
 
 The largest cause has [an entry of its own](the-stalls-of-a-full-heap.md).
