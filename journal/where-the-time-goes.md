@@ -77,6 +77,21 @@ The p99 of each ten seconds at 90,000:
 The stalls still gather in the second half, so **fifteen minutes may not settle.** Each run's two worst came with 5,000 to 23,000 page faults a second in a meta node, where 200 are usual, and mostly with a collection.
 The CPU of an append is what e3c351df took at this rate, and the disk's bytes are 5 % more. So the rate settles for the shorter waits alone: the cuts in the gateway and in applying do not show at full size, or were spent on smaller batches and finer timers.
 
+Quick runs of 40 to 60 s on two further machines. Their warm-ups at 90,000 had a p99 of 602 with 17,709 failures (void: 3.6 stolen), and of 153.
+
+| commit | load | p50 | p99 | CPU | disk, kB | stolen |
+|---|---|--:|--:|---|--:|--:|
+| 87df9c45 | 50,000 | 22.4 | 139 | 108, 83, 41, 17 | 5.77 | 4.25: void |
+| 57c250a8 | 50,000 | 13.2 | 22 | 56, 51, 21, 13 | 2.86 | 0.02 |
+| 57c250a8 | 80,000, in the production shape with 16 shards | 15.5 | 30 | 68, 75, 29, 15 | 4.53 | 0.02 |
+| 57c250a8 | 75,000 over HTTPS | 12.6 | 24 | 60, 43, 18, 12 | 2.79 | 0.01 |
+| 57c250a8 | 25,000 long records, in bursts | 73 | 158 | 112, 57, 40, 72 | 12.8 | 0.01 |
+| 57c250a8 | 300,000 in batches, of which 229,104 got through. 36 % of the reads failed, and their errors were not kept | 75 | 1,589 | 31, 30, 11, 10 | 2.33 | 0.20 |
+| 87df9c45 | 50,000 | 14.1 | 29 | 91, 75, 38, 15 | 5.82 | 0.02 |
+| 57c250a8 | 50,000 | 12.7 | 21 | 53, 48, 21, 12 | 2.89 | 0.00 |
+| 87df9c45 | 50,000 | 13.6 | 26 | 90, 74, 34, 15 | 5.79 | 0.01 |
+| 57c250a8 | 50,000 | 13.1 | 21 | 55, 49, 21, 13 | 2.89 | 0.01 |
+
 ## What each change gained
 
 The largest cause has [an entry of its own](the-stalls-of-a-full-heap.md).
