@@ -495,3 +495,13 @@ These loads **all miss their aims.** Each ran once, with `--quick`:
 No append failed. The batches fell behind, so that 139,000 a second got through. A time limit ended the first run while it verified its files, after the load.
 
 In [three more runs of those batches](minutes-of-appends.md#batches), the p99 was 3,867, 3,277 and 373 ms, and up to 8 % were refused.
+
+## 01c5657 and 87df9c45 at 50,000 a second
+
+Three alternating runs of 45 s, with `--quick`. The host withheld 93, 21 and 3 core-seconds from the first, and 99, 41 and 2 from the second. 763 appends failed in the first run of 01c5657.
+
+| | 01c5657 | 87df9c45 |
+|---|---|---|
+| p50, ms | 22.1, 21.1, 18.9 | 16.1, 15.6, 13.6 |
+| p99, ms | 469, 53, 39 | 50.2, 30, 25 |
+| server CPU an append, µs | 269, 266, 257 | 217, 213, 197 |
