@@ -66,7 +66,7 @@ func (s *Shedder) Acquire(ctx context.Context, key Key, writes int, weight int64
 	l, now := s.Limit, s.Limit.rt.Elapsed()
 	permit := Permit{shedder: s, claim: l.Claim(key), writes: writes}
 	l.mu.Lock()
-	if s.refuses(key, now) {
+	if s.refuses(key, writes, now) {
 		l.mu.Unlock()
 		return Permit{}, ErrOverloaded
 	}
@@ -97,7 +97,7 @@ func (s *Shedder) Begin(permit *Permit, key Key, weight int64, request Starter) 
 	l, now := s.Limit, s.Limit.rt.Elapsed()
 	*permit = Permit{shedder: s, claim: l.Claim(key), writes: 1, starter: request}
 	l.mu.Lock()
-	if s.refuses(key, now) {
+	if s.refuses(key, 1, now) {
 		l.mu.Unlock()
 		return false, ErrOverloaded
 	}
@@ -118,19 +118,19 @@ func (s *Shedder) Begin(permit *Permit, key Key, weight int64, request Starter) 
 }
 
 // Sheds refuses a request that Acquire would refuse now, before its caller has spent anything on it.
-func (s *Shedder) Sheds(key Key) bool {
+func (s *Shedder) Sheds(key Key, writes int) bool {
 	if !s.shedding.Load() {
 		return false
 	}
 	now := s.Limit.rt.Elapsed()
 	s.Limit.mu.Lock()
 	defer s.Limit.mu.Unlock()
-	return s.refuses(key, now)
+	return s.refuses(key, writes, now)
 }
 
 // refuses spares a key that has less than an equal share, so that the excess is taken from those who cause it.
 // Behind a backlog, too few may be in flight to show the shares.
-func (s *Shedder) refuses(key Key, now time.Duration) bool {
+func (s *Shedder) refuses(key Key, ownWrites int, now time.Duration) bool {
 	o := &s.overload
 	if s.queue.Len() > 0 {
 		o.boundAt = now
@@ -148,7 +148,9 @@ func (s *Shedder) refuses(key Key, now time.Duration) bool {
 	} else if key == NoKey {
 		writes += s.Limit.unkeyed.writes
 	}
-	full := !o.hasRoom(now) && writes*s.keys > o.limit && o.requests+s.queue.Len() >= sparedRequests
+	// A few long batches fill the limit. A short request beside them waits, unless so many like it would fill the limit too.
+	requests := o.requests + s.queue.Len()
+	full := !o.hasRoom(now) && writes*s.keys > o.limit && requests >= sparedRequests && requests*ownWrites >= leastLimit
 	if !full && (!o.backlogged(now) || !s.askers.hasShare(key)) {
 		return false
 	}

@@ -134,3 +134,30 @@ func TestAFewClientsThatWaitAreNeverRefused(t *testing.T) {
 		}
 	})
 }
+
+func TestSingleWritesThatWaitAreNotRefusedBesideTheirKeysBatches(t *testing.T) {
+	const batchers, clients = 8, 200
+	runCell(t, func(c *cell) {
+		c.send("busy", batchWrites, every(4*usualBatchGap, 3)...)
+		c.writeCost *= 10
+		task.Each(c.rt, clients, clients, func(client int) {
+			writes := 1
+			if client < batchers {
+				writes = 4 * batchWrites
+			}
+			for c.rt.Elapsed() < 20*time.Second {
+				permit, err := c.shedder.Acquire(context.Background(), "busy", writes, 1)
+				if err != nil && writes == 1 {
+					t.Error("a single write was refused")
+					return
+				}
+				if err == nil {
+					c.compute(time.Duration(writes) * c.writeCost)
+				}
+				if c.sleep(roundTrip); err == nil {
+					permit.Release()
+				}
+			}
+		})
+	})
+}
