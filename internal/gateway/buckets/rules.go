@@ -2,6 +2,7 @@ package buckets
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -48,8 +49,13 @@ func RulesBytes(rules []*entry.Rule) (bytes int64) {
 // announceRules hands the rules to every shard. One that this misses gets them before it ends any file by
 // a rule, but until then it shows the old expiries, and gives them to new files. So that is no success.
 func (s *Service) announceRules(ctx context.Context, current *roster.Roster) error {
-	due := s.rt.Elapsed() + entry.Handover
-	if _, err := s.handOver(ctx, current.RuleSet); err != nil {
+	began := s.rt.Elapsed()
+	_, err := s.handOver(ctx, current.RuleSet)
+	// An overloaded shard answers, and only asks to be tried again.
+	for errors.Is(err, meta.ErrOverloaded) && s.rt.Elapsed() < began+backlogWait && task.Sleep(ctx, s.rt, backlogPause) {
+		_, err = s.handOver(ctx, current.RuleSet)
+	}
+	if due := began + entry.Handover; err != nil {
 		task.Sleep(ctx, s.rt, max(due-s.rt.Elapsed(), 0))
 		return fmt.Errorf("%w: the rules are stored, but a shard that does not answer has yet to take them: %s", files.ErrUncertain, err.Error())
 	}
