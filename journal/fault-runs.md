@@ -1890,3 +1890,22 @@ Of 29c494e8, once each, on 32 cores at a load of 250 to 900. The outside checks 
 | one is paused for 170 s at 5,000 appends a second, beside a client that reads each of its appends | No stale read. The others reached 924 MB, but one took 876 MB without any fault. A run at 40,000 was overloaded before the pause |
 | `make test-memory` | Passed |
 | `test/upgrade`; the catalog under the race detector | **Stopped** after 23 minutes. The first had passed 25 tests and failed none, and the second has no verdict |
+
+## The outside checks with standby slabs, long slabs, retention and the audit trail
+
+Both ran on b3f8a78d, side by side on a busy machine. Neither knows of retention or the trail. The scripted cases were not run.
+
+| run | result |
+|---|---|
+| the history check, seed 884129, strict | Every promise held, in all five parts |
+| the general check, seed 553071 | 8 parts held. **One failed,** and the run was ended after 16 minutes, with 9 of its eleven parts done |
+
+**The failure is open.** It is `-duration 3m -rate 5000 -meta 5 -store 6 -episodes beyond-leases,no-metas,drain,replicas,rot`, with 49 faults. Nothing was lost or unreadable, but four minutes after the last fault two slabs still had fewer than three good copies.
+A store had come back on an empty disk 30 s before the faults ended. Repairs brought 147 such slabs down to two, and no node logged a failed repair after that, so those two were probably never tried.
+Which slabs they were is not known. Suspects are a standby slab that stays open without being written, and the scrub's move into the stores. It was not repeated, and has no test.
+
+## A starved cluster under the race detector
+
+`test/api` failed twice in one run. A change of rules got 503, as a shard was overloaded; the gateway now tries that again. And three appends whose client had hung up were not stored, while the gateway had refused four requests.
+The likely reason is that a few long batches filled its limit, so that 32 requests sufficed for a refusal. A single write is now refused only among 1,024 requests. The package then passed once, beside the checks above.
+Why a shard of that cluster falls three seconds behind is not known. Eight places for a shard's commits, where there were three, may have a part in it.
