@@ -36,6 +36,13 @@ func (s *SyncTimes) Note(took, now time.Duration) {
 	last.total, last.count = last.total+took, last.count+1
 }
 
+// Forget is for a disk that can no longer be timed, whose last times would otherwise stand for ever.
+func (s *SyncTimes) Forget() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.periods = nil
+}
+
 // Usual returns the median of those periods' mean times, so that one hiccup does not move it. It is zero before the first fsync.
 func (s *SyncTimes) Usual() time.Duration {
 	s.mu.Lock()

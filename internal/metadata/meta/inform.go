@@ -27,6 +27,8 @@ type informed struct {
 	// failed and took are of the last time that it was told.
 	failed bool
 	took   time.Duration
+	// suspect is set if it failed then, or was slow.
+	suspect bool
 	// These are the elapsed times at which it last served, and was last as quick as the others. At first they are when this node heard of it.
 	servedAt, promptAt time.Duration
 }
@@ -80,6 +82,14 @@ func (s *Server) commitInIdleGroups(ctx context.Context) {
 	})
 }
 
+// dueIndex is how far a store should know a group. A suspect is told of any entry, or in an idle cluster it could never clear itself.
+func (s *Server) dueIndex(w *informed, latest *timeline.Point) uint64 {
+	if w.suspect {
+		return latest.Index
+	}
+	return s.changedAt[latest.Group].Load()
+}
+
 // chooseWitnesses returns all that are not known to be on the groups' timelines, and a
 // few of those that only lack the latest changes.
 func (s *Server) chooseWitnesses(all []*informed, latest []*timeline.Point) (chosen []*informed) {
@@ -94,7 +104,7 @@ func (s *Server) chooseWitnesses(all []*informed, latest []*timeline.Point) (cho
 			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return !commit.Precedes(w.Seen.Of(p.Group), p) }):
 			chosen = append(chosen, w)
-		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return w.Seen.Of(p.Group).Index < s.changedAt[p.Group].Load() }):
+		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return w.Seen.Of(p.Group).Index < s.dueIndex(w, p) }):
 			if w.failed { // It is asked again, but takes no place from a store that would answer.
 				chosen = append(chosen, w)
 			} else {

@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
@@ -150,6 +151,29 @@ func TestASlowWitnessIsReplaced(t *testing.T) {
 			putAndStatEmpty(c, "default/empty")
 			return !slices.Contains(c.Witnesses(), slow)
 		})
+	})
+}
+
+func TestAWitnessThatWasSlowForTheLastChangeKeepsItsSeat(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		member, delay := c.Witnesses()[0], time.Duration(0)
+		c.RestartOnFaultyDisk(member).Fault = func(rt task.Runtime, operation, name string) error {
+			if delay > 0 && operation == "write" && strings.HasPrefix(name, store.WitnessFile) {
+				task.Sleep(context.Background(), rt, delay)
+			}
+			return nil
+		}
+		c.Sleep(2 * time.Minute)
+		delay = 200 * time.Millisecond
+		_, err := c.Meta.ChangeRoster(context.Background(), &roster.Command{})
+		c.Must(err)
+		c.Sleep(3 * time.Second)
+		delay = 0
+		for range 60 {
+			c.Sleep(time.Second)
+			c.Check(slices.Contains(c.Witnesses(), member), "the witnesses are %v", c.Witnesses())
+		}
 	})
 }
 

@@ -35,7 +35,7 @@ func noteFitness(all []*informed, now time.Duration) {
 		if w.store.Serving() {
 			w.servedAt = now
 		}
-		if !w.failed && w.took <= max(slowAnswer, slowFactor*times[len(times)/2]) {
+		if w.suspect = w.failed || w.took > max(slowAnswer, slowFactor*times[len(times)/2]); !w.suspect {
 			w.promptAt = now
 		}
 	}

@@ -1,11 +1,14 @@
 package meta_test
 
 import (
+	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/roster"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -122,6 +125,31 @@ func TestAStoreWithASlowDiskIsNamed(t *testing.T) {
 		}
 		slowDown(c, "store-2", time.Millisecond)
 		c.Until("health", 30*time.Second, c.Healthy)
+	})
+}
+
+func TestADrainedNodesDiskIsNotCalledSlowForEver(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Metas: 4, Replicas: 3, Shards: 3}, func(c *rig.Cluster) {
+		slowDown(c, "meta-2", 200*time.Millisecond)
+		c.Until("the status to say so", 30*time.Second, says(c, "meta-2's disk is slow"))
+		c.Must(c.Operator().Drain(context.Background(), "meta-2"))
+		c.Until("the drain", time.Minute, func() bool {
+			return !slices.ContainsFunc(c.Meta.Roster().Groups, func(g *roster.Group) bool { return g.Involves(2) })
+		})
+		c.Until("health", 30*time.Second, c.Healthy)
+	})
+}
+
+func TestAFullStoresDiskIsNotCalledSlowForEver(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
+		slowDown(c, "store-2", 200*time.Millisecond)
+		c.Until("the status to say so", 30*time.Second, says(c, "store-2's disk is slow"))
+		c.Disks["store-2"].CapacityBytes = c.Disks["store-2"].UsedBytes()
+		slowDown(c, "store-2", time.Millisecond)
+		c.Sleep(30 * time.Second)
+		c.Check(says(c, "store-2 is full")() && !says(c, "disk is slow")(), "%+v", status(c).Problems)
 	})
 }
 

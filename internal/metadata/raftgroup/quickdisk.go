@@ -40,10 +40,15 @@ func (t *logTimes) note(took, now time.Duration) {
 // LogTime returns how long a write to the log has lately taken, or zero if that is not known yet.
 func (h *Host) LogTime() time.Duration { return h.logTimes.Lasting() }
 
-// probeLog repeats a replica's last record if the log is due for a probe.
+// probeLog repeats a replica's last record if the log is due for a probe. A host without replicas has none, and so no log time.
 func (h *Host) probeLog() {
 	t, groups := &h.logTimes, h.allGroups()
-	if time.Duration(t.usual.Load()) <= quickCommit || h.rt.Elapsed() < time.Duration(t.nextProbe.Load()) || h.wal.Writing() || len(groups) == 0 {
+	if len(groups) == 0 {
+		t.Forget()
+		t.usual.Store(0)
+		return
+	}
+	if time.Duration(t.usual.Load()) <= quickCommit || h.rt.Elapsed() < time.Duration(t.nextProbe.Load()) || h.wal.Writing() {
 		return
 	}
 	g := groups[0]

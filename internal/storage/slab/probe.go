@@ -21,6 +21,7 @@ const (
 func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
 	for task.Sleep(ctx, rt, task.ToGrain(rt, probePause)) {
 		if e.inService() != nil {
+			e.probeSyncs.Forget()
 			continue
 		}
 		var err error
@@ -37,6 +38,9 @@ func (e *Engine) Probe(ctx context.Context, rt task.Runtime) {
 		}
 		if ctx.Err() != nil {
 			return
+		}
+		if err != nil {
+			e.probeSyncs.Forget()
 		}
 		unusable := err != nil && !errors.Is(err, ErrFull) && !errors.Is(err, ErrFailed) && !disk.IsShortage(err)
 		e.cramped.Store(disk.IsFull(err) && e.hasRoom(SpaceNormal) == nil)
