@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -12,8 +13,8 @@ import (
 )
 
 // A segment file is the magic, a version (4 bytes), a salt (4 bytes) and frames
-// numbered from 1. The first frame is a checkpoint, and is
-// durable before the file gets its name. So only the newest segment matters.
+// numbered from 1. The first frame is a checkpoint. It is durable before the file
+// gets its name, and so is each frame that the segment before has got since. So only the newest segment matters.
 //
 // Two files are recycled in turn; the one that is not in use is the draft. Removing one
 // and growing another would free and allocate blocks, which holds up every fsync on the
@@ -29,6 +30,10 @@ const (
 	blockBytes = 4096
 	// headroomShare is how many times a file grows on its way to being full.
 	headroomShare = 256
+
+	// The log's fsyncs queue behind whatever the disk has been given, so a checkpoint is synced in slices.
+	// But a disk whose fsyncs are slow must not take long over it.
+	sliceBytes, mostSlices = 512 << 10, 32
 
 	// keptBufferBytes keeps one huge frame from pinning its memory.
 	keptBufferBytes = 4 << 20
@@ -64,7 +69,10 @@ func createSegment(dir disk.Dir, number uint64, salt uint32, checkpoint Payload)
 		return nil, err
 	}
 	s := &segment{number: number, salt: salt}
-	if err := s.publish(dir, checkpoint); err != nil {
+	if err := s.draft(dir, checkpoint); err != nil {
+		return nil, err
+	}
+	if err := s.publish(dir, nil); err != nil {
 		return nil, err
 	}
 	names, err := dir.List()
@@ -79,21 +87,8 @@ func createSegment(dir disk.Dir, number uint64, salt uint32, checkpoint Payload)
 	return s, nil
 }
 
-// succeed makes a checkpoint the whole log, in the next segment. This one's file becomes
-// the draft for the segment after that.
-func (s *segment) succeed(dir disk.Dir, checkpoint Payload) (*segment, error) {
-	next := &segment{number: s.number + 1, salt: s.salt + 1, buffer: s.buffer}
-	if err := next.publish(dir, checkpoint); err != nil {
-		return nil, err
-	}
-	if err := errors.Join(s.file.Close(), dir.Rename(segmentName(s.number), draftName)); err != nil {
-		return nil, errors.Join(err, next.file.Close())
-	}
-	return next, nil
-}
-
-// publish writes the checkpoint over the draft, and gives that the segment's name.
-func (s *segment) publish(dir disk.Dir, checkpoint Payload) (err error) {
+// draft writes a checkpoint over the draft, and leaves that open unless it fails.
+func (s *segment) draft(dir disk.Dir, checkpoint Payload) (err error) {
 	if info, missing := dir.Stat(draftName); missing == nil {
 		s.fileBytes = info.SizeBytes
 		s.file, err = dir.Open(draftName)
@@ -103,9 +98,27 @@ func (s *segment) publish(dir disk.Dir, checkpoint Payload) (err error) {
 	if err != nil {
 		return err
 	}
-	header := binary.LittleEndian.AppendUint32(append(s.buffer[:0], segmentMagic...), segmentVersion)
+	header := binary.LittleEndian.AppendUint32([]byte(segmentMagic), segmentVersion)
 	data, _ := s.encode(binary.LittleEndian.AppendUint32(header, s.salt), checkpoint)
-	if err = s.write(data, 0); err == nil {
+	for slice := range slices.Chunk(data, max(sliceBytes, len(data)/mostSlices+1)) {
+		if err := s.write(slice, 0); err != nil {
+			return errors.Join(err, s.file.Close())
+		}
+	}
+	s.checkpointBytes, s.buffer = s.sizeBytes, nil
+	return nil
+}
+
+// publish adds some frames to a draft, and gives it the segment's name. It closes the file if it fails.
+func (s *segment) publish(dir disk.Dir, frames []encoded) (err error) {
+	var data []byte
+	for _, frame := range frames {
+		data, _ = s.encode(data, frame)
+	}
+	if len(data) > 0 {
+		err = s.write(data, 0)
+	}
+	if err == nil {
 		err = dir.Rename(draftName, segmentName(s.number))
 	}
 	if err == nil {
@@ -114,7 +127,6 @@ func (s *segment) publish(dir disk.Dir, checkpoint Payload) (err error) {
 	if err != nil {
 		return errors.Join(err, s.file.Close())
 	}
-	s.checkpointBytes = s.sizeBytes
 	return nil
 }
 

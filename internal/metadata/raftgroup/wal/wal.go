@@ -11,6 +11,7 @@ package wal
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"sync/atomic"
@@ -43,7 +44,7 @@ type Owner[W any] interface {
 	Beside(body []byte, follows Fingerprint) func()
 	// Durable is called once that frame is durable, and that work is done. It must not keep the slice.
 	Durable(writes []W)
-	// Checkpoint returns all that is still needed of the frames so far.
+	// Checkpoint returns all that is still needed of the frames so far. It is encoded later, and must not change.
 	Checkpoint() Payload
 }
 
@@ -54,6 +55,7 @@ type Log[W any] struct {
 	replayed    uint64      // the number of the segment that Open read, or zero
 	fingerprint Fingerprint // of that segment
 	segment     *segment
+	next        *successor // nil unless it is being drafted
 
 	wake, full   task.Signal
 	reportedFull bool
@@ -112,7 +114,7 @@ func (l *Log[W]) Flush() bool {
 	return submitted
 }
 
-// Writing reports whether a group commit or a checkpoint is under way.
+// Writing reports whether a group commit or a switch of segments is under way.
 func (l *Log[W]) Writing() bool { return l.writing.Load() }
 
 // Stretch lets segments grow to so many bytes before they are full, if that is more than Config.SegmentBytes.
@@ -121,7 +123,7 @@ func (l *Log[W]) Stretch(bytes int64) { l.stretchedTo.Store(bytes) }
 // Full is notified once for each segment that fills up. The segment goes on growing until Rotate.
 func (l *Log[W]) Full() task.Signal { return l.full }
 
-// Rotate has Run begin the next segment, with a new checkpoint. It does not wait.
+// Rotate has Run begin the next segment, with a new checkpoint, unless it is at that already. It does not wait.
 func (l *Log[W]) Rotate() {
 	l.mu.Lock()
 	l.checkpointDue = true
@@ -145,12 +147,13 @@ func (l *Log[W]) Run(ctx context.Context) error {
 		if err := l.groupCommit(writes); err != nil {
 			return fmt.Errorf("write the Raft log: %w", err)
 		}
-		if checkpointDue {
-			next, err := l.segment.succeed(l.config.Dir, l.owner.Checkpoint())
-			if err != nil {
+		if l.nextIsDue() {
+			if err := l.switchToNext(); err != nil {
 				return fmt.Errorf("start a segment of the Raft log: %w", err)
 			}
-			l.segment, l.reportedFull = next, false
+		}
+		if checkpointDue && l.next == nil {
+			l.draftNext()
 		}
 		if !l.reportedFull && l.segment.sizeBytes-l.segment.checkpointBytes >= max(l.config.SegmentBytes, l.stretchedTo.Load()) {
 			l.reportedFull = true
@@ -174,6 +177,9 @@ func (l *Log[W]) groupCommit(writes []W) error {
 func (l *Log[W]) append(payload Payload) error {
 	s, follows := l.segment, l.segment.fingerprint
 	data, body := s.encode(s.buffer[:0], payload)
+	if l.next != nil {
+		l.next.miss(body)
+	}
 	if work := l.owner.Beside(body, follows); work != nil {
 		done := make(chan struct{})
 		l.config.Runtime.Go(func() {
@@ -186,4 +192,4 @@ func (l *Log[W]) append(payload Payload) error {
 }
 
 // Close closes the segment, once Run has returned.
-func (l *Log[W]) Close() error { return l.segment.file.Close() }
+func (l *Log[W]) Close() error { return errors.Join(l.abandonNext(), l.segment.file.Close()) }

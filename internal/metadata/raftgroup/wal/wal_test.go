@@ -144,6 +144,59 @@ func TestWhatWasDurableSurvivesAPowerCutAtAnyMoment(t *testing.T) {
 	})
 }
 
+// startRotation gives a log a checkpoint of several slices, and returns as it begins to write that.
+func (f fixture) startRotation(w *wordList, slices int) {
+	w.add(strings.Repeat("x", slices*sliceBytes))
+	f.sleep(time.Second)
+	f.disk.ShortestSync = f.disk.LongestSync
+	w.process.Go(w.log.Rotate)
+	f.sleep(f.disk.LongestSync / 2)
+}
+
+func TestWritesDoNotWaitForACheckpoint(t *testing.T) {
+	play(t, func(f fixture) {
+		w := f.start(1 << 20)
+		f.startRotation(w, 3)
+		w.add("beside")
+		f.sleep(2 * f.disk.LongestSync)
+		f.check(len(w.words) == 2 && w.log.segment.number == 1, "%d words are durable in segment %d", len(w.words), w.log.segment.number)
+		f.sleep(time.Second)
+		f.crash(w)
+		again := f.start(1 << 20)
+		f.check(again.log.replayed == 2 && slices.Equal(again.words, w.words), "segment %d has %d words", again.log.replayed, len(again.words))
+	})
+}
+
+func TestALogWaitsForACheckpointThatHasMissedMuch(t *testing.T) {
+	play(t, func(f fixture) {
+		w := f.start(10 * missedShare)
+		f.startRotation(w, 3)
+		w.add("over-ten-bytes")
+		f.sleep(f.disk.LongestSync / 2)
+		w.add("later")
+		f.sleep(2 * f.disk.LongestSync)
+		f.check(len(w.words) == 2, "%d words are durable", len(w.words))
+		f.sleep(time.Second)
+		f.crash(w)
+		again := f.start(1 << 20)
+		f.check(len(w.words) == 3 && slices.Equal(again.words, w.words), "%d of %d words were replayed", len(again.words), len(w.words))
+	})
+}
+
+func TestACheckpointThatFailsEndsRunAndLosesNothing(t *testing.T) {
+	play(t, func(f fixture) {
+		w := f.start(1 << 20)
+		f.startRotation(w, 1)
+		f.disk.SyncFailures = 1
+		f.sleep(time.Second)
+		f.check(w.err != nil, "Run goes on")
+		f.crash(w)
+		f.disk.SyncFailures = 0
+		again := f.start(1 << 20)
+		f.check(slices.Equal(again.words, w.words), "%d of %d words were replayed", len(again.words), len(w.words))
+	})
+}
+
 func TestAFailedSyncEndsRunAndMakesNothingDurable(t *testing.T) {
 	play(t, func(f fixture) {
 		w := f.start(1 << 20)
