@@ -28,6 +28,8 @@ type heapState struct {
 	cost float64
 	// crowded is set if there are many connections or goroutines. Each has a stack or a dozen objects to scan.
 	crowded bool
+	// justCollected is set if a collection has ended since the last state.
+	justCollected bool
 }
 
 // next returns the room for garbage.
@@ -54,9 +56,23 @@ func (g *heapGoal) next(s heapState) (headroomBytes float64) {
 	return headroom
 }
 
+// nextPercent returns the runtime's percentage for some room, given the present one.
+//
+// A collection starts ahead of the goal. If the goal falls to where the heap is, one starts that is overdue, and all requests
+// stop to help with it (journal/the-leaders-pause.md). So while collections are frequent, it falls only just after one.
+func (s heapState) nextPercent(present int, headroomBytes float64) int {
+	const mostPercent, tolerance, frequentSeconds = 600, 0.05, 20
+	wanted := min(int(math.Ceil(100*headroomBytes/s.liveBytes)), mostPercent)
+	frequent := frequentSeconds*s.garbagePerSecond > s.liveBytes*float64(present)/100
+	if wanted < present && frequent && !s.justCollected || math.Abs(float64(wanted-present)) <= tolerance*float64(100+present) {
+		return present
+	}
+	return wanted
+}
+
 // paceCollector has the runtime follow a heapGoal. That takes a percentage of what is live, and so must be told anew after each collection.
 func paceCollector(ctx context.Context, rt task.Runtime, connections func() int) {
-	const manyGoroutines, manyConnections, mostPercent, tolerance = 1000, 500, 600, 0.05
+	const manyGoroutines, manyConnections = 1000, 500
 	// GOGC is unset by default, as it turns this pacing off and a high value costs memory: with 400, a meta node
 	// took up to 10.4 GiB while loading (journal/many-machines.md). It gained little: in one trial the p99 went from 29-114
 	// ms to 20-109 ms (journal/many-machines.md). Set it only on a host with memory to spare.
@@ -77,14 +93,14 @@ func paceCollector(ctx context.Context, rt task.Runtime, connections func() int)
 		metrics.Read(samples)
 		s.at, s.liveBytes, s.limitBytes = rt.Elapsed(), float64(samples[0].Value.Uint64()+1), float64(samples[4].Value.Uint64())
 		s.crowded = runtime.NumGoroutine() >= manyGoroutines || connections() >= manyConnections
-		if nowCycles, nowSpent := samples[1].Value.Uint64(), samples[2].Value.Float64(); nowCycles > cycles {
+		nowCycles, nowSpent := samples[1].Value.Uint64(), samples[2].Value.Float64()
+		if s.justCollected = nowCycles > cycles; s.justCollected {
 			s.cost, cycles, spent = (s.cost+(nowSpent-spent)/float64(nowCycles-cycles))/2, nowCycles, nowSpent
 		}
 		if passed, now := s.at-allocatedAt, samples[3].Value.Uint64(); passed >= time.Second/2 {
 			s.garbagePerSecond, allocated, allocatedAt = float64(now-allocated)/passed.Seconds(), now, s.at
 		}
-		wanted := min(int(math.Ceil(100*goal.next(s)/s.liveBytes)), mostPercent)
-		if math.Abs(float64(wanted-percent)) > tolerance*float64(100+percent) { // Each change stops the world.
+		if wanted := s.nextPercent(percent, goal.next(s)); wanted != percent { // Each change stops the world.
 			percent = wanted
 			debug.SetGCPercent(percent)
 		}

@@ -29,6 +29,32 @@ func TestTheHeapsGoalNeverMakesTheRuntimeReturnMemoryUnderASteadyLoad(t *testing
 	}
 }
 
+// The model's runtime collects when nine tenths of the room for garbage are used.
+func TestNoCollectionStartsOverdueUnderALoad(t *testing.T) {
+	const mib = 1 << 20
+	random := rand.New(rand.NewPCG(3, 4))
+	var goal heapGoal
+	s := heapState{limitBytes: float64(metaMemoryLimit(0) + roomForHotFiles(1<<30)), liveBytes: 500 * mib, cost: 0.3}
+	percent, garbage, lowered := 50, 0.0, 0
+	room := func() float64 { return s.liveBytes * float64(percent) / 100 }
+	for second := range 5000 {
+		s.at, s.garbagePerSecond = time.Duration(second)*time.Second, float64(80+random.IntN(100))*mib
+		if garbage += s.garbagePerSecond; garbage >= 0.9*room() {
+			garbage, s.liveBytes, s.justCollected = 0, float64(450+random.IntN(200))*mib, true
+		}
+		before := percent
+		if percent = s.nextPercent(percent, goal.next(s)); garbage >= 0.9*room() {
+			t.Fatalf("second %d: %.0f MiB of garbage have room for %.0f", second, garbage/mib, room()/mib)
+		}
+		if s.justCollected = false; percent < before {
+			lowered++
+		}
+	}
+	if s.garbagePerSecond = mib; lowered == 0 || s.nextPercent(300, s.liveBytes/2) != 50 {
+		t.Errorf("the goal fell %d times under the load, and must fall at once without it", lowered)
+	}
+}
+
 func TestThePacerHearsOfEachCollection(t *testing.T) {
 	collected := task.NewSignal()
 	afterEachCollection(t.Context(), collected)
