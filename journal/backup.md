@@ -61,7 +61,7 @@ The same check found that `--overwrite` freed a linked name for a file that then
 
 ## Speed
 
-[The figures](../docs/performance.md#backup-and-restore) come from one benchmark, with no tuning after it.
+[The figures](../docs/performance.md#files-and-folders) come from one benchmark, with no tuning after it.
 
 | to reach | result |
 |---|---|

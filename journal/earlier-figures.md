@@ -387,7 +387,7 @@ freezes or is cut off for under a second (`TestAFrozenLeaderPausesWritesForLessT
 stalled in the ten seconds before, the others wait longer for it, up to 1.5 s. A leader that cannot hear its peers also
 costs 1.5 s (`TestALeaderThatFallsSilentPausesWritesBriefly`).
 
-The runs also predate [the panel](../docs/availability.md#the-panel). A member that falls silent delays one round of requests by 10 ms, and a rack by up to 50 ms.
+The runs also predate [the panel](../docs/guarantees.md#the-panel). A member that falls silent delays one round of requests by 10 ms, and a rack by up to 50 ms.
 
 ## A backup before the change feed
 
@@ -505,3 +505,239 @@ Three alternating runs of 45 s, with `--quick`. The host withheld 93, 21 and 3 c
 | p50, ms | 22.1, 21.1, 18.9 | 16.1, 15.6, 13.6 |
 | p99, ms | 469, 53, 39 | 50.2, 30, 25 |
 | server CPU an append, µs | 269, 266, 257 | 217, 213, 197 |
+
+## Against the aims, at 2c46a21f
+
+The manual had these until it was cut to the present figures. "The last release" is 87df9c45, and a figure that names no commit is of that or of a build before it.
+
+### Settled appends a second
+
+**90,000 appends a second settle for five minutes, and the aim of 150,000 is missed.** A rate counts only if three runs of three settle. No run has lasted 15 minutes.
+The two builds ran alternately on one machine, both with the newer driver.
+
+    scripts/bench.sh appends --rate 90000 --duration 5m
+
+| | the last release, 87df9c45 | c090a2f0 | aim |
+|---|---|---|---|
+| appends a second; minutes | 50,000; 2 | **90,000;** 5 | 150,000: **missed** |
+| verdict | settled twice of three | settled three times | |
+| append p50, ms | 13.7, 14.6, 14.0 | 13.9, 13.8, 14.3 | |
+| append p99, ms | 27, 27, **91** | 37, 32, 31 | 50 |
+| a read's first byte, p99, ms | 15, 15, 46 | 33, 26, 26 | 250 |
+| failed requests | none | none | |
+| server CPU an append, repacking included, µs | 268, 274, 250 | 153, 152, 156 | 100: **missed** |
+| written to disk for an append, kB | 6.4, 6.3, 6.2 | 3.0, 3.0, 3.0 | 2.2: **missed** |
+| bytes repacked for each byte written | 1.4 | 1.07 | |
+| peak memory of all nodes, GB | 5.0, 5.1, 5.2 | 9.1, 9.3, 9.2 | |
+| cores that the host withheld, on average | 0.01, 0.03, 0.01 | 0.01, 0.01, 0.02 | |
+
+A higher rate makes an append cheaper by itself, so the costs are not like for like. The old build's miss came with slow fsyncs.
+One run at 100,000 had a p99 of 75 ms, as the leader pauses for 100 to 250 ms about once a minute. [The journal](where-the-time-goes.md) has every run, and where the time goes.
+
+These loads each ran once on 57c250a8, with `--quick`, so none counts as settled:
+
+| `scripts/bench.sh appends` | aim | p50, ms | p99, ms |
+|---|---|---|---|
+| `--rate 75000 --duration 60s`, with `UP_FLAGS=--https` | 80 % of the plain rate | 13 | 24 |
+| `--rate 80000 --duration 60s`, in the production shape but with 16 shards, and `DRIVER_CORES=7` | 100,000, which was not tried | 16 | 30 |
+| `--rate 300000 --batch 256 --duration 40s` | 400,000, with a p99 of 50 ms: **missed** | 75 | **1,589** |
+| `--rate 25000 --size long --pulse 1s --connections 1000 --duration 40s`, which is 250 MB/s in bursts | settled: **missed** | 73 | **158** |
+
+The batches overload the cluster. 229,000 appends a second got through and 23 % failed, and **so did 36 % of the reads,** whose first byte took 15 s at p99. The long records mostly waited for one of their connections.
+
+### The wait and the cost of an append
+
+An append waits for two rounds of fsyncs.
+
+    scripts/bench.sh appends --rate 5000 --duration 10s --quick    # also in the production shape
+    scripts/bench.sh appends --rate 50000 --duration 50s --quick
+
+| appends a second | | 01c5657 | the last release | aim; ratio of the medians |
+|---|---|---|---|---|
+| 5,000 | p50, ms | 10.3, 10.4, 10.8 | 6.3, 6.8, 6.4 | 55 %; 62 %: **missed** |
+| | p99, ms | 15, 16, 16 | 10, 11, 10 | |
+| | server CPU an append, µs | 1,087, 1,145, 1,159 | 791, 832, 803 | 55 %; 70 %: **missed** |
+| 5,000, production shape | p50, ms | 26.2, 26.8, 26.6 | 13.6, 12.8, 12.2 | 8 ms: **missed** |
+| | p99, ms | 40, 42, 41 | 22, 21, 19 | |
+| | server CPU an append, µs | 1,578, 1,587, 1,618 | **1,681, 1,648, 1,621** | |
+
+At 50,000 a second, for 50 s, the last release and 57c250a8 ran alternately. A third pair is left out, as the host withheld four cores from the last release.
+
+| | the last release | 57c250a8 | aim; ratio |
+|---|---|---|---|
+| p50, ms | 14.1, 13.6 | 12.7, 13.1 | 60 %; 93 %: **missed** |
+| p99, ms | 29, 26 | 21, 21 | |
+| server CPU an append, µs | 219, 212 | 133, 138 | 60 %; 63 %: **missed** |
+
+[The baseline](baseline.md), 68a59f3, ran once at 5,000 a second, first on a fresh machine. It had a median of 6.1 ms, a p99 of 239 ms and 1,553 µs an append.
+The last release then had 6.9 ms, 15 ms and 891 µs, so **its median is longer than the baseline's.**
+
+### Failures and surges
+
+    scripts/failover.sh KILL --rate 15000    # or STOP
+    scripts/bench.sh appends --rate 50000 --duration 80s --surge 1m --quick    # with DRIVER_CORES=8
+
+| | aim | measured |
+|---|---|---|
+| the leading meta node is killed, at 15,000 a second: writes pause for | 300 ms | 127 ms, and none failed |
+| it is frozen for 10 s, at 25,000 a second | 1 s | 852 ms, and none failed |
+| it is restarted, at 70,000 a second in batches: it has caught up after | 5 s | 4.0 s |
+| a surge from 50,000 to 100,000 a second, for a minute: what gets through | 90 % of 50,000 | 199 %, with a p99 of 270 ms |
+| the p99 of the 429s that the rest gets | 50 ms | 639 ms: **missed** |
+| all is normal again after | 5 s | under 1 s |
+
+The first three [ran once each](the-meta-nodes-cost.md#a-leader-that-fails), on 14 cores of a busy Xeon. Beside a slow disk, a kill at 25,000 a second took 471 ms.
+**The surge is of an earlier build.** Only 0.5 % of it was refused, so it shows little of a deeper overload. [The journal](surges.md#the-second-shedder) has deeper ones, on a few cores.
+
+### Ingest
+
+    scripts/bench.sh ingest --rate 1000000 --duration 5m
+    scripts/bench.sh ingest --rate 500000 --duration 20s --protocol otlp    # or loki, or bulk
+
+A request has 500 records of 300 bytes. **A million records a second got through for five minutes, but missed the p99 of a settled rate.** No record failed, and repacking kept up.
+
+| | records a second | for | p50, ms | p99, ms | MB for each CPU second of all roles |
+|---|---|---|---|---|---|
+| NDJSON | 1,000,000 | 5 minutes | 22 | 58: **misses** 50 | 29: **misses** 60 |
+| OTLP | 500,000 | 20 s | 19 | 38 | 20 |
+| Loki's push | 500,000 | 20 s | 21 | 37 | 20 |
+| the bulk API | 500,000 | 20 s | 17 | 32 | 22 |
+
+In the long run, the worst ten seconds had a p99 of 319 ms. The probe's slowest fsync took 244 ms, and the driver itself was 12 ms late at p99. The short runs cannot show that their rate settles.
+
+### Finding logs
+
+
+`TMPDIR=/dev/shm UP_FLAGS='--store 7' scripts/bench.sh period` reads 200 single minutes out of a cold log of 10 GB. The first byte came after 4.8 ms at the median and 11.3 at worst, against an aim of 20.
+A read fetched 0.7 MB beyond its compressed answer on average, and the aim is at most 2 MiB. That is one run of **an earlier build,** on three cores of a busy machine, with the data in memory.
+
+### Beside JetStream and Ceph
+
+    compare/run.sh -measure 1s quarry jetstream
+
+These runs are of **an earlier build.** Each load lasts only a second, so the highest rate is far above what settles. [compare/README.md](../compare/README.md) tells how the systems are set up and where their promises differ.
+
+| appends of 1 KiB | Quarry | JetStream | aim, as a multiple of JetStream's |
+|---|---|---|---|
+| one writer: median, ms | 2.66, 2.12, 2.10 | 1.69, 1.55, 1.32 | 1.4: **missed** in two runs |
+| 1,000 a second: median, ms | 4.37, 3.48, 3.35 | 2.30, 2.11, 1.85 | 1.4: **missed** |
+| the highest rate with a p99 under 50 ms | 87,300, 123,700, 122,600 | 10,900, 12,800, 20,000 | 12: **missed** |
+| one file in order, 64 in flight: records a second | 13,100, 18,200, 17,000 | 14,000, 14,500, 17,000 | 2: **missed** |
+
+Quarry takes six to ten times JetStream's rate, and **is slower under a light load,** where JetStream waits for only one round of fsyncs.
+Ceph was last compared [with a still earlier one](#beside-jetstream-and-ceph). Its highest rate was then about JetStream's.
+
+### The mount
+
+    go test -tags tools ./test/mount -run '^$' -bench .
+
+These are three runs each. The first three rows are of 87df9c45, on an idle machine of 32 cores. The last two are on four cores of a busy one. The cluster and the mount shared them.
+
+| | the mount | curl | aim |
+|---|---|---|---|
+| writing 512 MiB with `dd`, MB/s | 308, 308, 336 | 449, 431, 424 | 70 %: met in two runs |
+| the same with `cp` | 351, 354, 381 | | met |
+| reading it, MB/s | 977, 933, 949 | 960, 868, 976 | 70 %: met |
+| appends of 100 bytes a second | 35,300, 35,000, 36,900 | | 20,000: met |
+| `ls -l` of 10,000 files, s | 0.24, 0.26, 0.25 | | 1: met |
+
+### Syncing a folder
+
+`DRIVER=compare/sync.py scripts/bench.sh quarry`, or `rclone`, syncs 100,000 files of up to 8 KiB and four large ones, on ext4. rclone 1.60 has 64 transfers, `--fast-list` and `--checksum`.
+The figures are in seconds, up; down. The first two columns are **one run each of an earlier build,** which did not read files back, on four cores of a busy machine that also ran the cluster, with large files of 48 MiB. The last is the median of three on 32 cores, with 256 MiB.
+
+| | rclone | `quarry sync` | on 32 cores |
+|---|---|---|---|
+| small files, new | 102; 62 | 13; 41 | 8.5; 15.2 |
+| unchanged | 18; 14 | 1.8; 1.7 | 1.1; 1.1 |
+| 1 % have grown by 1 KiB | 19; 20 | 3.7; 3.4 | 1.3; 1.3 |
+| large files, new | 2.8; 1.1 | 1.8; 0.8 | 2.1; 1.3 |
+| each has grown by 1 KiB | 1.6; 0.9 | 0.09; 0.05 | 0.18; 0.04 |
+
+A first download of small files misses the aim of twice rclone's speed. It takes a request for each file, and unlike rclone's it is durable.
+
+### Backup and restore
+
+`scripts/backup-bench.sh large` and `small` ran once each, with one disk for the clusters and the backup. The restores are of **an earlier build,** which did not read files back.
+
+| | one file of 2 GiB, MB/s | 200,000 files of 1 KiB, files a second |
+|---|---|---|
+| `quarry put` | 437 | |
+| the first backup | 676 | 26,900 |
+| verifying | 2,872 | 100,500 |
+| a restore into a new cluster | 240, or 55 % of the put: **misses** 70 % | 46,200: meets 20,000 |
+| a restore into a folder, with an fsync for each file | 188 | 4,300 |
+
+A backup that finds no change in the 200,000 files takes 0.8 s.
+
+`SECONDS_OF_LOAD=55 scripts/backup-bench.sh follow` backs up beside 50,000 appends a second. In three runs of **an earlier build** the longest lag was 26 s, and it sent 0.20 bytes for each byte of text.
+No append failed, and their p99 was **80**, 29 and 27 ms.
+
+### Loads without a present figure
+
+These were last timed [on earlier builds](earlier-figures.md). Run `make build` first. Each ends in a verdict, and `--target` adds a bound on any figure of the report.
+
+    scripts/bench.sh appends --rate 60000 --duration 45m --target 'memory_growth_after_20_min_percent<=5'
+    scripts/bench.sh media --rate 55MB --writers 500 --size 16MiB --min-piece 32KiB --max-piece 512KiB   # needs about 45 GB of disk
+    scripts/bench.sh large                                         # and read, follow, churn, expiry, idle
+    scripts/bench.sh writer --in-flight 64                         # with or without --separate
+    scripts/bench.sh hotfile --size 0 --rate 0 --piece mixed --duration 10s
+    scripts/bench.sh hotfile --size 4GB --rate 50 --patience 2m
+    scripts/bench.sh repack --files 25000 --writers 1024           # needs about 45 GB of disk
+    scripts/bench.sh attacks                                       # needs 20,000 file descriptors
+    UP_FLAGS='--store 9' scripts/bench.sh cold --store-down 2m
+
+### Searches without an index, and with one
+
+| on 6.3 GB in 60 files, with four cores for the whole cluster | ms | MB read |
+|---|--:|--:|
+| a trace id of 32 characters, without `-w` | 43 | 0.5 |
+| a span id of 16 | 100 to 210, and up to 1,100 | 140 to 380 |
+| a field's value that 25 lines have | 100 | 55 |
+| a service's newest 100 errors | 27 | 12 |
+| the errors of a minute that was shipped late | 60 | 22 |
+| a pattern that the index cannot serve | 3,800 | 6,300 |
+
+These are medians from `TMPDIR=/dev/shm scripts/bench.sh index --size 6.2GB` on a busy Xeon. The index added 21 % to the stored bytes, and up to 13 % to the CPU that all roles spent on the ingest.
+
+Without an index, a search reads all the text that you name. These are MB of repacked text for each CPU second of a gateway,
+in **an earlier build** on two cores of a busy Xeon ([measurements](search.md)). `quarry bench search` measures your cluster.
+
+| pattern | Quarry | `rg -z` on local files |
+|---|---|---|
+| a rare literal | 430 | 390 |
+| `(?i)error\|timeout`, in one line of eight | 240 | 260 |
+| `\d{5}\s\w+=\d$`, which has no useful literal | 210 | 170 |
+
+- A pattern with a long counted gap, such as `a.{30}b`, has no small DFA. The lines that have its literal are then matched at about 25 MB a second, or less.
+- Each file costs a lookup and a read, about 0.4 ms of CPU in all roles. So prefer few large files.
+- A compressed file gets only one core, and a cursor in it is reached by decoding from its start. Several are decoded at once only if their names or types show the compression.
+- Envelopes are decoded only where the pattern's literal stands in them, in some spelling. That costs a search for a rare one a tenth more. A pattern without a literal decodes them all, at under half the speed.
+- Searches yield to appends. While a gateway takes small writes, a key's searches leave 30 % of its cores free, and are throttled like other long reads.
+  Beside 2,500 a second they also match at half speed. Appends still get slower, most of all on a machine of few cores.
+- Keys share the gateway's searches, their memory and their cores.
+
+The next figures are for one gateway and 20 GB of repacked logs, with the stores' folders in memory. The cluster had 22 virtual cores of an AMD EPYC, and so had `rg -z`, on such text in `.zst` files.
+Each is a median of three. Quarry's are of the present code, in one run, which a time limit ended after its searches. **`rg -z` was timed earlier, on another such machine,** where [an earlier build](#searches) reached 7.8 and 4.7.
+
+| pattern | Quarry, GB/s | its slowest search | aim | `rg -z`, GB/s |
+|---|---|---|---|---|
+| a rare literal | 7.0 | 6.6 | 8: **missed** | 5.8 (5.0 to 6.3) |
+| `(?i)error\|timeout` | 4.4 | 4.3 | 2: met | 3.7 (3.1 to 4.1) |
+
+Beside 25,000 appends a second on a real disk, searches ran at 1.1 GB/s and the appends had a p99 of 18 ms. That is one run of 15 s, too short to show that they settle.
+
+    TMPDIR=/dev/shm scripts/bench.sh search --files 40 --size 500MB --copy FOLDER
+    scripts/bench.sh search --rate 25000 --duration 15s
+
+### SSDs beside hard disks
+
+Nine stores in three racks, with repacking under way. No real hard disk has been measured.
+
+| p99 of appends | nine SSDs | three SSDs and six hard disks |
+|---|--:|--:|
+| simulated disks of 100 operations a second; 100 appends a second, with uploads and reads | 8.0 ms | 8.0 ms |
+| real processes; 300 appends a second for 60 s; three alternating runs | 17.4, 19.6, 10.9 ms | 11.2, 13.4, 6.6 ms |
+
+The first is `go test -v -run TestAFewSSDs ./internal/storage/placement`. The second is `quarry bench appends --quick --rate 300 --files 300 --duration 60s`
+on three cores of a busy machine, with all folders in memory. `strace` delayed each fsync and read of the six stores by 10 ms. Without their class, the p99 was 61 ms.

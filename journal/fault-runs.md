@@ -723,7 +723,7 @@ That time the three empty stores left 373 files unreadable, with no wrong answer
 ### Eleven minutes without a meta node
 
 As the groups went from three replicas to five, a full disk ended meta-3, and meta-2 and meta-5 were restarted. Ten groups of 17 then waited for meta-3, the root group among them, and the status said so.
-That is [as documented](../docs/availability.md#what-it-takes-to-keep-serving). The metrics showed that none of the ten had reached five replicas: each had three on living nodes, one of them on meta-2.
+That is [as documented](../docs/guarantees.md#what-it-takes-to-keep-serving). The metrics showed that none of the ten had reached five replicas: each had three on living nodes, one of them on meta-2.
 The three groups with four living replicas served. The checker sent its next order for eleven minutes, and did not start meta-3 meanwhile. Once it did, the groups went on within two seconds.
 
 The checker expects no outage that long:
@@ -1701,7 +1701,7 @@ On c2b08bb4, on 32 cores that other work kept busy. Once each.
 | the 45 outside cases | All right |
 | `.ci/run` | **Failed** in three tests, below |
 
-**Seed 71680 was not run again.** Its storm joins four faults, which the [fault model](../docs/guarantees.md) lets stop the cluster, and 87df9c45's `docs/availability.md` already describes that stop:
+**Seed 71680 was not run again.** Its storm joins four faults, which the [fault model](../docs/guarantees.md) lets stop the cluster, and 87df9c45's `docs/guarantees.md` already describes that stop:
 a meta node's disk and a store's are gone, and another replica has restarted. The check expects it to heal, so it still counts as a failed run.
 
 - **A pipeline over TLS stood still** under the race detector, and in nine of twelve runs on two shared cores. The gateway took the requests in its own buffers for a pause of the client, sent a first answer,

@@ -1313,7 +1313,7 @@ Seed 13 of `TestUpgrading` failed on a4845b95: "no fault excuses" a change of ru
 rightly waited for `quarry recover`, which the simulated operator runs two minutes after the faults. The checker of promptness had taken the fault for over. It now counts the time from the last loss
 to that recovery as disturbed, and only if the simulation's own count finds that no majority of a panel can return. No draw or other check changed, so the history is the same.
 
-A second reader replayed the seed, and accepts this. The stores go at 16.0 and 29.0 s, within the 25 s in which a panel replaces a member, and [the shard must then wait](../docs/availability.md#the-panel).
+A second reader replayed the seed, and accepts this. The stores go at 16.0 and 29.0 s, within the 25 s in which a panel replaces a member, and [the shard must then wait](../docs/guarantees.md#the-panel).
 The allowance is a little wider than its reason. Like any fault it excuses delays in all shards, and lets the cluster's time lag by two network delays. It excuses no lost or misordered write, and no read that loses its data.
 
 ## A rescue must not end the story of a vouching copy early
@@ -1881,7 +1881,7 @@ holds up no entry. `raftgroup/timecheck_test.go` has both again.
 ## The expiry that a file reports while the time is in doubt
 
 Seed 37 of `TestSeeds` failed once its history had shifted. A leader's clock was 435 ms ahead while a follower could not hear it, so the shard knew only that the time lay between two clocks.
-A file that was written then reported an expiry 435 ms later than its TTL, as [the documents](../docs/availability.md#when-a-shard-cannot-tell-the-time) allow. The model knew nothing of that.
+A file that was written then reported an expiry 435 ms later than its TTL, as [the documents](../docs/guarantees.md#when-a-shard-cannot-tell-the-time) allow. The model knew nothing of that.
 
 It now lets a file report an expiry that is later by at most the clock's error, and only if it was changed while a meta node's clock was wrong during another fault.
 The times until which a file may be served, and from which it may be gone, are unchanged. So are the seeds and the faults.

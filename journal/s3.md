@@ -59,3 +59,23 @@ that won. The AWS SDKs give all attempts at a call one id, which serves as the i
 - versitygw's suite, comparing codes only, went from 237 to 271 passes. It rightly found missing: three kinds of checksum, the
   default CRC64NVME, checksums in listings, the bucket's region, an absolute `Location`, a suffix range of an empty object, and
   strict line ends between chunks.
+
+## versitygw's suite, group by group
+
+[versitygw](https://github.com/versity/versitygw) 1.8.0's suite, `versitygw -a KEY -s SECRET test -e ENDPOINT full-flow --parallel`,
+**passed 157 of its 687 tests** when it last ran, which was without CORS, tags, attributes, Version 2, the errors' fields and the accepted settings above. It compares the text of each error message, and its extra fields, with its own; Quarry words its own.
+With those comparisons taken out of the suite, so that only statuses and codes count, **271 pass**.
+
+| group | tests | pass | by code | why the rest do not |
+|---|---|---|---|---|
+| signing | 52 | 9 | 43 | any region is accepted; other codes for malformed signatures; one needs versitygw's users |
+| bodies in chunks | 26 | 6 | 18 | chunks under 8 KiB are accepted, and a part's missing checksum is computed; other codes for broken framing |
+| buckets | 34 | 5 | 9 | ACLs, tags, locks, owners and ARNs; looser names and any location; `default` is always listed |
+| objects | 129 | 66 | 82 | most also use tags, locks, redirects, ACLs or owners. The default type is `application/octet-stream`; keys such as `..` and any `If-None-Match` are accepted; a space in a range is forgiven; a copy's failed condition is always 412; no delete by time |
+| listings | 39 | 35 | 36 | an empty prefix or marker is echoed, and tokens are opaque |
+| multipart | 111 | 35 | 79 | tags, locks, redirects, ACLs and owners again; other codes for bad checksums, and one that cannot be checked is refused; markers are read more loosely; the list of uploads shows no checksums; no abort by time |
+| ACLs, policies, users | 117 | 0 | 1 | not supported: Quarry has its keys |
+| locks, versions | 61 | 0 | 0 | not supported |
+| tags, attributes | 35 | 1 | 3 | not run since they were added; buckets have no tags |
+| CORS, websites, forms | 75 | 0 | 0 | not run since CORS was added; the others are not supported |
+| routing | 8 | 0 | 0 | they expect an unsigned request to be routed before it is refused, and 400 for a very long header |

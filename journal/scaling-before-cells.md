@@ -5,7 +5,7 @@ This was [docs/scaling.md](../docs/scaling.md) until that came to hold only pres
 **On 400 stores, each a machine of its own, Quarry took 150,000 appends a second and repacked over 41,000 files of 200
 extents a minute, with a million files open and a flat backlog. It then lost a rack and a meta node without a failed
 request. But append p99 was 89 ms, against a bound of 50 ms, so no rate has been shown to be
-[settled](../docs/glossary.md#measurements) at that size.**
+[settled](../docs/performance.md#how-it-is-measured) at that size.**
 
 Read the figures with three cautions:
 
@@ -221,7 +221,7 @@ that is still behind after five minutes works twice as fast, which raises p99 by
 
 The terabyte above was about 36,000 slabs. The same mix at 1.5 PB would be 150 million slabs: two million records in
 each shard, and a million copies on each store. Repair does not read them all, but
-[compares inventory digests](../docs/internals/storage.md#repair-and-anti-entropy). That was [measured](tallies.md) with
+[compares inventory digests](../docs/architecture.md#repair). That was [measured](tallies.md) with
 500,000 slabs of one byte in one shard, on 12 stores of one busy machine. A large store had a copy of every slab. A
 small store had 3,759, the share that one store of 400 would have.
 

@@ -42,7 +42,7 @@ Downloads were no faster than rclone's at first. These are single runs of 30,000
 rclone syncs nothing to disk. What is left is one `GET` for each file, which costs the cluster about 300 µs of CPU, against 180 µs for a file that goes up in a batch.
 Letting a `read` key use `/v1/exports` would save the HTTP part. That was not built, because an export shows a file's other names and its rule.
 
-The comparison with rclone 1.60 in [the figures](../docs/performance.md#syncing-a-folder) ran once. The idle machine had no rclone.
+The comparison with rclone 1.60 in [the figures](../docs/performance.md#files-and-folders) ran once. The idle machine had no rclone.
 
 ## What bounds a first download
 

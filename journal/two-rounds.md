@@ -3,7 +3,7 @@
 **The problem.** An append waited for its bytes, a check of the time, the log, the mark and the witnesses, one after another. A profile put a quarter to a half of the wait into the witnesses' round.
 A position alone cannot go beside the log: "the store is one write ahead" follows both from a power cut before the answer and from a rollback after it. With the entry at hand, the next leader can finish the write in both cases.
 
-[The architecture](../docs/internals/old-disks.md) has the rules, and [the model](../model/README.md) shows which are needed.
+[The architecture](../docs/metadata.md#restarts-and-old-disks) has the rules, and [the model](../model/README.md) shows which are needed.
 
 ## Choices
 

@@ -1,10 +1,3 @@
-// Package balance chooses a gateway for each request, as a load balancer would: the one
-// where it is likely to wait least, going by requests in flight and by latency. Each gateway has
-// a circuit breaker. Package client uses it, and so may a program that brings its own HTTP client.
-//
-// Requests that are under way together spread over the gateways. Requests that come one
-// after another stay with one, which differs from one Balancer to the next. In a cluster of
-// several cells, writes do both among the gateways of their name's cell: see [Balancer.PickFor].
 package balance
 
 import (

@@ -1,5 +1,3 @@
-// Package migrate copies one running cluster into another, through nothing but the public API of the first, so that
-// may be of any release. It keeps no state: a second run skips what the first has done, and brings what has changed.
 package migrate
 
 import (

@@ -1,5 +1,3 @@
-// Package mirror makes a prefix of a bucket like a local folder, or the other way round. It first
-// makes a [Plan], which changes nothing, and then previews that or carries it out.
 package mirror
 
 import (

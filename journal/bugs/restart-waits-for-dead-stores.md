@@ -46,4 +46,4 @@ A tie-breaker, by which half suffices if it has one chosen store, fails on paper
 
 **Review of the second fix.** Its test fails without it. By reading, no cluster with a majority of its stores up waits where it did not before, and adding a store beside excused ones leaves a set that can start.
 
-**Closed** as [a stated limit](../../docs/availability.md#the-panel), by the argument above. [Panels](../panels.md) took the place of excusing: a dead member is replaced within half a minute, if a majority of the panel is left.
+**Closed** as [a stated limit](../../docs/guarantees.md#the-panel), by the argument above. [Panels](../panels.md) took the place of excusing: a dead member is replaced within half a minute, if a majority of the panel is left.

@@ -134,7 +134,7 @@ func (r *record) disturbed(during interval) bool {
 }
 
 // doubt returns how far a shard may have been unable to tell the time. That takes a wrong clock and another fault
-// at once, which hides which clock is right (docs/availability.md).
+// at once, which hides which clock is right (docs/guarantees.md).
 func (r *record) doubt(during interval) (most time.Duration) {
 	faults := 0
 	for _, d := range r.disturbances {

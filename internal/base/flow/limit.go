@@ -1,7 +1,3 @@
-// Package flow is admission control, back-pressure and rate limiting. A Limit bounds one resource, such as
-// memory or a shard's time, and shares it fairly between keys. A Shedder adds load shedding to
-// that, and a ConnLimit bounds the connections that no admitted request is using. A Rate paces
-// background work. None of them knows a protocol, and they block only through package task.
 package flow
 
 import (

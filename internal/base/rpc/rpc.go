@@ -1,8 +1,3 @@
-// Package rpc carries protobuf messages between nodes, as records on TCP connections with mutual TLS.
-//
-// A small message passes through as few goroutines as it can. Its sender writes it to the
-// socket (outbox.go), and the goroutine that reads it also handles it (connection.go). Only a
-// call's handler gets another goroutine, because it may block (caller.go).
 package rpc
 
 import (

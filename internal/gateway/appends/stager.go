@@ -1,11 +1,3 @@
-// Package appends is the way of every small write from its request to its commit. The writes of many
-// requests gather into a batch, and one goroutine takes that through two steps:
-//
-//  1. Its bytes, which each request has compressed for itself (press.go), are appended to a staging slab, on three stores.
-//  2. Each shard is sent its part of the batch, as one log entry.
-//
-// A request hears once, of its shard's reply: Commit sleeps until then, and Begin has it call back. What a write
-// means, and what follows a refusal or a redirect, is up to package files.
 package appends
 
 import (

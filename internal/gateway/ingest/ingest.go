@@ -1,13 +1,3 @@
-// Package ingest takes in log records in the protocols of log shippers. Each record becomes one line of
-// the file that a template names, and a request's lines are appended in batches.
-//
-//	encoding.go                           decompresses a body in a way that only shippers use
-//	lines.go, otlp.go, loki.go, bulk.go   decode a body, and write the answer
-//	fields.go, template.go, batch.go      sort its records into files
-//	ingest.go                             recognizes retries
-//	store.go                              appends the lines
-//
-// journal/ingest.md has the reasons, and journal/ingest-speed.md the numbers.
 package ingest
 
 import (

@@ -1,10 +1,3 @@
-// Package recording keeps the order of ffmpeg's uploads. ffmpeg sends a segment, the playlist that lists it, and the delete of a
-// segment that is no longer listed, each on a connection of its own or in a few pipelines, and reads no answer. If they raced, an old
-// playlist could stay, a viewer could get 404, or a delete could pass its put. No other request waits for another connection.
-//
-// A recorder is an address with a key, and so may be many cameras. Its writes are placed by when their connections were accepted.
-// A write waits only for those with an earlier place, so no two can wait for each other (order.go).
-// And as ffmpeg never learns of a refusal, a write that builds on a refused one is held back (refused.go).
 package recording
 
 import (

@@ -1,5 +1,3 @@
-// Package s3api serves the S3 API, as docs/s3.md describes it. It checks signatures (SigV4) and
-// translates requests into calls of the files and buckets services. It has no rules of its own.
 package s3api
 
 import (

@@ -1,21 +1,3 @@
-// Package search finds the lines that match a pattern in the files under a prefix.
-//
-//	query.go    is what a search takes and gives
-//	walk.go     lists the files, and keeps track of those that are renamed meanwhile
-//	trail.go    is what a cursor says of them
-//	sources.go  opens a few ahead
-//	source.go   is one of them, in one version
-//	filter.go   is what a line must have
-//	plan.go     leaves out the parts of a file that its indexes rule out
-//	search.go   cuts the rest into segments, has many scanned at once, and reports their matches in order
-//	scanner.go  scans one segment, window by window
-//	text.go     reads and decodes its bytes
-//	context.go  reads the lines around a match
-//	newest.go   takes the place of search.go's order if the newest lines are to come first
-//	shortlist.go keeps those
-//	peers.go    shares plans and segments with the other gateways
-//	help.go     does theirs
-//	core.go     shares the cores between keys, and leaves them to writes
 package search
 
 import (

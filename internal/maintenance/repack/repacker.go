@@ -1,8 +1,3 @@
-// Package repack rewrites a file's small extents into large ones while users keep
-// writing. It copies off to the side, and then asks the file's shard to swap the
-// copy in if the digest of all that it consumed still holds. No user waits for it,
-// and whatever it leaves behind when it fails is garbage that others collect.
-// In the field's words, it is size-tiered compaction under optimistic concurrency control.
 package repack
 
 import (

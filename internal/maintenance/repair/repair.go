@@ -1,8 +1,3 @@
-// Package repair keeps every slab at three good copies. The leader of a slab's
-// home shard scans the stores whenever one has come or gone, scrubs in the
-// background, and replaces copies that are lost or rotten. No entry is touched:
-// a slab's location stands in its record alone. A scan compares inventory digests, and
-// reads only the records of the slabs that they cast doubt on.
 package repair
 
 import (

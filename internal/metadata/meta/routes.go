@@ -1,6 +1,3 @@
-// Package meta is the metadata node and its client. The server runs the shards'
-// catalogs and the roster as replicated state machines on Raft groups, and the failure detector.
-// The client finds their leaders, batches what it sends them, sheds load, and retries.
 package meta
 
 import "fernhill.example/quarry/internal/base/rpc"

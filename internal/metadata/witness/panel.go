@@ -1,11 +1,3 @@
-// Package witness has the rules by which stores are part of every metadata quorum. It does no I/O.
-//
-// Meta machines can go back in time, with their identities and even their memory, and nothing on them can
-// tell. So each group names a panel of stores in its own state, and answers nothing without a majority of them.
-// Any two majorities share a store, so old metadata always meets one that has seen what it lacks.
-//
-// The panel goes back with the group, so old metadata asks an old panel. A change therefore has two
-// steps, like Raft's joint consensus, and a majority of the old members knows of the first before the second is taken.
 package witness
 
 import (

@@ -1,6 +1,3 @@
-// Package chunks moves bytes to and from the stores, for gateways and repackers
-// alike. It writes three fsynced copies and reads any one, or does the like with erasure-coded
-// stripes. Hedged writes and hedged reads go around a store that is slow, dead or wrong.
 package chunks
 
 import (

@@ -1,10 +1,3 @@
-// Package placement chooses the stores for a slab's copies, and plans where the
-// groups' replicas and the stores' bytes should move.
-//
-// The stores stand in fixed rings, in which neighbours are in different
-// zones and racks, and a slab goes to neighbours in one ring. So a cluster uses few
-// of all possible copysets, and disks that fail together rarely share a slab. The
-// rings grow in number with the stores, so that more of them help with each repair.
 package placement
 
 import (

@@ -1,14 +1,3 @@
-// Package slab is the format of slabs, and the engine that keeps copies of
-// them on one disk.
-//
-// A slab is a run of chunks, and a chunk a run of frames, all full but the last:
-//
-//	payload length  u32, little endian, 1 to FramePayloadBytes
-//	checksum        u32, CRC-32C of slab id, frame offset, length and payload
-//	payload
-//
-// The checksum ties a frame to its place, so that zeros and misplaced bytes
-// fail like rotten ones.
 package slab
 
 import (

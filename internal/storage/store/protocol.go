@@ -1,4 +1,3 @@
-// Package store is the node that keeps copies of slabs, and its client.
 package store
 
 import (
