@@ -83,10 +83,10 @@ func (t Target) String() string {
 // ParseTarget reads what Target.String wrote.
 func ParseTarget(target string) (Target, error) {
 	node, address, found := strings.Cut(target, "@")
-	if parts := strings.Split(node, "/"); found && len(parts) == 3 {
-		if revivedAt, err := strconv.ParseInt(parts[2], 10, 64); err == nil {
-			return Target{Role: parts[0], Name: parts[1], RevivedAt: revivedAt, Address: address}, nil
-		}
+	role, rest, _ := strings.Cut(node, "/")
+	name, revival, _ := strings.Cut(rest, "/")
+	if revivedAt, err := strconv.ParseInt(revival, 10, 64); found && err == nil {
+		return Target{Role: role, Name: name, RevivedAt: revivedAt, Address: address}, nil
 	}
 	return Target{}, fmt.Errorf("%q does not say which node is meant, as roster.Node.Target does", target)
 }
