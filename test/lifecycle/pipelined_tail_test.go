@@ -17,6 +17,7 @@ import (
 // Like ffmpeg with -http_persistent 1, the client pipelines PUTs in chunks, never pauses, and closes
 // without waiting for an answer. Both uploads have 90 MB; the one with fewer files is the control.
 func TestALongPipelinedUploadKeepsItsTail(t *testing.T) {
+	t.Parallel()
 	for _, files := range []int{1000, 6000} {
 		t.Run(fmt.Sprint(files), func(t *testing.T) {
 			cluster := start(t, testcluster.Options{Gateways: 1})

@@ -10,6 +10,7 @@ import (
 
 // The meta nodes are even stopped cleanly. Whether a store is told in time is chance, so there are two clusters.
 func TestRealMetaNodesOnAVeryRecentBackupDenyNoWrite(t *testing.T) {
+	t.Parallel()
 	for round := range 2 {
 		t.Run(fmt.Sprint(round), func(t *testing.T) {
 			cluster := start(t, testcluster.Options{Gateways: 1})

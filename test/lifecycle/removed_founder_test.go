@@ -21,6 +21,7 @@ import (
 // its old address. It answers each caller once, with the last roster that it was given and a high version.
 // Nothing is cut off, and the root group is up throughout. In the control the host is silent.
 func TestARemovedMetaNodeHasNoPowerOverNodesThatStartLater(t *testing.T) {
+	t.Parallel()
 	for _, answers := range []bool{false, true} {
 		t.Run(fmt.Sprint("answers=", answers), func(t *testing.T) {
 			cluster := startPaused(t, testcluster.Options{Gateways: 1})

@@ -10,6 +10,7 @@ import (
 
 // No meta node holds every group, and the root group, which is on the first three, cannot record a new address without its vote.
 func TestMetaNodesRevivedAtOtherAddressesEndTheWait(t *testing.T) {
+	t.Parallel()
 	for _, lost := range [][]string{{"meta-3"}, {"meta-2", "meta-3"}} {
 		t.Run(fmt.Sprint(len(lost), " lost"), func(t *testing.T) {
 			cluster := start(t, testcluster.Options{Meta: 4, Gateways: 1, Shards: 4})

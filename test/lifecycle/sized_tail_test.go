@@ -24,6 +24,7 @@ func TestAPipelineOfWritesWithLengthsKeepsItsTail(t *testing.T) {
 // The client waits until its first write has been answered, and reads that answer or leaves it unread.
 // It closes only its own half, since after a full close its kernel would drop what it has not sent.
 func TestAHalfClosedPipelineBehindAnAnsweredWriteKeepsItsTail(t *testing.T) {
+	t.Parallel()
 	for name, takeAnswer := range map[string]func(net.Conn) error{
 		"read": func(conn net.Conn) error {
 			answer, err := http.ReadResponse(bufio.NewReader(conn), nil)

@@ -7,6 +7,7 @@ import (
 )
 
 func TestAFolderThatWasGivenUpStopsNoGroup(t *testing.T) {
+	t.Parallel()
 	if err := RunRecovered(3302030, nil).Err; err != nil {
 		t.Error(err)
 	}

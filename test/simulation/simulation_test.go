@@ -26,8 +26,24 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	debug.SetGCPercent(800) // A world is small, and makes much garbage.
+	debug.SetGCPercent(800)       // A world is small, and makes much garbage.
+	task.PreferHugePages(4 << 30) // Page faults would take a fifth of the time.
 	os.Exit(m.Run())
+}
+
+// cores bounds the worlds that all tests have at once, and so their memory.
+var cores = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// sideBySide runs worlds beside each other and beside those of other tests, as most have too few to fill a machine.
+func sideBySide(t *testing.T, count int, run func(i int)) {
+	if !*showLog {
+		t.Parallel()
+	}
+	task.Each(task.System(), count, cap(cores), func(i int) {
+		cores <- struct{}{}
+		defer func() { <-cores }()
+		run(i)
+	})
 }
 
 // seedsToRun is what the flags say, or else as many as a test run can afford.
@@ -226,7 +242,7 @@ func runSeeds(t *testing.T, count int, run func(uint64, io.Writer) Result) (ran 
 	var found bool
 	var simulated time.Duration
 	exercised = map[string]int{}
-	task.Each(task.System(), count, runtime.GOMAXPROCS(0), func(i int) {
+	sideBySide(t, count, func(i int) {
 		mu.Lock()
 		defer mu.Unlock()
 		if failed >= *mostFailures || found {
@@ -281,7 +297,7 @@ func requireExercised(t *testing.T, exercised map[string]int) {
 }
 
 func TestASeedGivesTheSameTraceTwice(t *testing.T) {
-	task.Each(task.System(), max(seedsToRun()/10, 1), runtime.GOMAXPROCS(0), func(i int) {
+	sideBySide(t, max(seedsToRun()/10, 1), func(i int) {
 		seed := max(*firstSeed, 1) + uint64(i)
 		// The second run logs, as a replay would.
 		if first, second := Run(seed, nil), Run(seed, io.Discard); first.Trace != second.Trace {

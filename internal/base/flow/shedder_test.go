@@ -175,6 +175,7 @@ func TestASurgeIsShedQuicklyAndLeavesNoQueue(t *testing.T) {
 }
 
 func TestASurgeIsShedThoughTheGatewayWasSaturatedBefore(t *testing.T) {
+	t.Parallel()
 	const rate = int(time.Second/serveCost) * 97 / 100
 	m := runModel(t, func(m *model) {
 		m.offer("busy", slices.Concat(steady(rate, 4), steady(2*rate, 1), steady(rate, 2))...)
@@ -187,6 +188,7 @@ func TestASurgeIsShedThoughTheGatewayWasSaturatedBefore(t *testing.T) {
 }
 
 func TestDearRefusalsDoNotCrowdOutTheUsualLoad(t *testing.T) {
+	t.Parallel()
 	m := runModel(t, func(m *model) {
 		m.readCost = serveCost * 2 / 3 // Refusing everything would take more than the core.
 		m.offer("busy", surge()...)
@@ -207,6 +209,7 @@ func TestOnlyTheKeyThatSurgesIsRefused(t *testing.T) {
 }
 
 func TestTheUsualLoadIsNotRefusedBecauseOfAFault(t *testing.T) {
+	t.Parallel()
 	// stall holds up one request in so many until the end of a pause.
 	stall := func(m *model, oneIn int, pause time.Duration) {
 		until := m.rt.Elapsed() + pause
@@ -312,6 +315,7 @@ func TestMoreLoadThatOnlyTakesLongerIsNotShed(t *testing.T) {
 const withBacklog = "with-backlog"
 
 func TestAQueueInFrontCountsAsOneWithin(t *testing.T) {
+	t.Parallel()
 	t.Run(withBacklog+" surge", TestASurgeIsShedQuicklyAndLeavesNoQueue)
 	t.Run(withBacklog+" two keys", TestOnlyTheKeyThatSurgesIsRefused)
 	t.Run(withBacklog+" slow start", TestASlowStartFromIdleIsNotShed)

@@ -18,6 +18,7 @@ import (
 
 // The other slabs stand for the rest of an archive: they take the scrub as long as 4 GB on each store would. Without them it is the control.
 func TestAnAbortedRepackThatAnOldDiskBringsBackIsReclaimedInTime(t *testing.T) {
+	t.Parallel()
 	for _, others := range []int{1, 20_000} {
 		if testing.Short() && others > 1 {
 			continue // It takes minutes under the race detector.

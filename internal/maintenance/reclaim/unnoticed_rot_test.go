@@ -16,6 +16,7 @@ import (
 
 // The other slabs keep the scrub away, so nobody knows of the rot when the store with the replaced copy comes back.
 func TestAReplacedCopyOutlivesListedOnesThatHaveRottedUnnoticed(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
 	}

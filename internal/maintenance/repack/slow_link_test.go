@@ -35,6 +35,7 @@ func pileUp(c *rig.Cluster) (mostExtents func() int64) {
 
 // At 20 Mbit/s, the files' bytes take under a minute to read, and their copies under three to write.
 func TestTheRepackerGetsItsWorkDoneOnASlowLink(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 6, Shards: 8}, func(c *rig.Cluster) {
 		mostExtents := pileUp(c)
 		c.SlowLink("repacker-1", 20_000_000/8)
@@ -47,6 +48,7 @@ func TestTheRepackerGetsItsWorkDoneOnASlowLink(t *testing.T) {
 
 // The repacker has measured a fast link. Its work then takes at most half as long again as its bytes need.
 func TestTheRepackerWastesLittleOfALinkThatTurnsSlow(t *testing.T) {
+	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 6, Shards: 8}, func(c *rig.Cluster) {
 		const bytesPerSecond, readAndWritten = 50_000_000 / 8, 4 * 128 << 20
 		first := make([]byte, 16<<20)

@@ -13,6 +13,7 @@ import (
 
 // Two frames in the middle of a cold file are lost in all copies or fragments. In the end their whole slab is lost.
 func TestOnlyTheLostFramesOfAnExtentStayInTheirSlab(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
 	}

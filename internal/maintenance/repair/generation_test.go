@@ -40,6 +40,7 @@ func TestOldFilesOutliveStoresThatRanOnOlderBackups(t *testing.T) {
 }
 
 func TestOneStoreOnABackupIsTrustedOnlyOnTheOperatorsWord(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it is slow under the race detector")
 	}

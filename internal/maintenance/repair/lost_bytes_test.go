@@ -128,6 +128,7 @@ func TestOnlyTheFrameThatIsBadInEveryCopyIsLost(t *testing.T) {
 
 // One copy more than the code tolerates is out of reach. All but that one are destroyed.
 func TestNothingIsCalledLostWhileACopyMayReturn(t *testing.T) {
+	t.Parallel()
 	for name, hide := range map[string]func(c *rig.Cluster, store string) (back func()){
 		"down": func(c *rig.Cluster, store string) func() {
 			c.CutPower(store)
@@ -150,6 +151,7 @@ func TestNothingIsCalledLostWhileACopyMayReturn(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			eachKindOfSlab(t, func(c *rig.Cluster, content []byte, record *catalog.Slab) {
 				back := hide(c, record.Copies[0].Store)
 				destroyCopies(c, record, 1, record.Code.FailuresTolerated()+1)
@@ -255,6 +257,7 @@ func TestAcceptingTheLossOfADeadStoreMakesItCertain(t *testing.T) {
 }
 
 func TestTheRepackerRestsOnALostFileAndStillMergesItsAppends(t *testing.T) {
+	t.Parallel()
 	for _, pieces := range []int{20, 600, catalog.MaxPage + 100} {
 		t.Run(fmt.Sprint(pieces), func(t *testing.T) {
 			t.Parallel()

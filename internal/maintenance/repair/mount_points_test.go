@@ -74,6 +74,7 @@ func TestAStoreTellsAMissingMountFromANewDisk(t *testing.T) {
 
 // Each store runs in a container, whose volume is mounted whether or not the host has mounted the disk behind it.
 func TestOldFilesOutliveAnHourOnEmptyVolumes(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes minutes under the race detector")
 	}

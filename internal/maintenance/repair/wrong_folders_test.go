@@ -167,6 +167,7 @@ func TestNoOldFileComesToRestOnWrongFolders(t *testing.T) {
 }
 
 func TestOldFilesOutliveAnHourWithoutTheStoresDisks(t *testing.T) {
+	t.Parallel()
 	if testing.Short() {
 		t.Skip("it takes minutes under the race detector")
 	}

@@ -121,6 +121,7 @@ var longUpload = entry.UploadName("b/f", "1")
 // Each request is taken to its end, and so are the sweeps after it. Merely to read
 // all extents of one of these files would be more than is allowed.
 func TestNoCommandsWorkGrowsWithItsFile(t *testing.T) {
+	t.Parallel()
 	long := newMetered()
 	long.grow("f", longPieces)
 	long.change(long.request(Verb_VERB_PUT, longUpload, 0))
@@ -215,6 +216,7 @@ func TestNoCommandsWorkGrowsWithItsFile(t *testing.T) {
 // Each command alone is within the bound, and all come in one log entry. Those that are
 // turned away come again, as their gateways would send them, until all are done.
 func TestTheCommandsOfALogEntryShareItsBudget(t *testing.T) {
+	t.Parallel()
 	const files, pieces = 32, MaxPage - 1
 	many := newMetered()
 	for i := range files {

@@ -39,6 +39,7 @@ type dice struct {
 func anyOf[T any](t *dice, all []T) T { return all[t.IntN(len(all))] }
 
 func TestFilesLiveAsLongAsTheContractSays(t *testing.T) {
+	t.Parallel()
 	seeds := []uint64{837, 1077} // These have found what few histories show.
 	for seed := range *contractSeeds {
 		seeds = append(seeds, seed)

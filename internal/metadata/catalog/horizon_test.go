@@ -45,6 +45,7 @@ func (l *longLog) write(verb Verb, offset int64, pieces int) *Change {
 
 // Half of the files are long from the start, and the others become so on the way.
 func TestTheHoldsOfALongFileCoverIt(t *testing.T) {
+	t.Parallel()
 	moves := 0
 	for seed := range uint64(8) {
 		l, random := newLog(time.Hour, []int{20, 7}[seed%2]), rand.New(rand.NewPCG(seed, 0))

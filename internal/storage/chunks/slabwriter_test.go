@@ -140,6 +140,7 @@ func watchSlabs(c *rig.Cluster) *slabWatch {
 
 // The slab's commit and the write's may each queue behind a lease's fsync, so one history proves little.
 func TestAHedgeOnABusyClusterCostsOneCommit(t *testing.T) {
+	t.Parallel()
 	const commit, histories = 300 * time.Millisecond, 24
 	var total time.Duration
 	for history := range histories {
@@ -175,6 +176,7 @@ func TestAHedgeOnABusyClusterCostsOneCommit(t *testing.T) {
 
 // Where nothing queues, every history must keep to the limit.
 func TestNoHedgeCostsASecondCommit(t *testing.T) {
+	t.Parallel()
 	const commit, histories = 300 * time.Millisecond, 24
 	for history := range histories {
 		rig.Play(t, rig.Shape{Stores: 4, Metas: 8, Shards: 8}, func(c *rig.Cluster) {
