@@ -1935,3 +1935,9 @@ Three tests of one day failed once other changes of that day had landed. None is
 `TestAShipperOutlastsItsIdempotencyKeys` failed twice on a busy machine, with a line stored once too often. Its network gave *every* attempt a new idempotency key, so any attempt that the client gave up and repeated was stored twice, which no cluster does.
 The likely reason for such an attempt was a fault of the client, and is mended: in a hiccup of the whole cluster it left a sound gateway, as another repeated its last verdict on `/readyz`. It now asks that one twice (`TestNoGatewayIsLeftForAHiccupOfTheWholeCluster`).
 The network now changes the keys once, at the outage. The cases and their expected contents are the same.
+
+## A stop beside clients that read nothing: awaits a second reader
+
+`TestClientsThatReadNoAnswersDoNotDelayAStop` stopped its server two seconds after the last client had sent its 700 requests. On a slow machine, under the race detector,
+the server was then still making 56,000 answers of 32 KiB, so the test timed that work, and failed in two runs of six. It now waits until no request has begun for two seconds, as is so at once on a quick machine.
+The clients, the requests and the limit of 8 s are the same. At a load of 100 on 18 cores, six stops under the detector took 2.1 to 2.2 s. With the old fault put back, both cases fail, after 14 and 22 s.

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -24,9 +25,12 @@ func TestClientsThatReadNoAnswersDoNotDelayAStop(t *testing.T) {
 			}
 			ctx, stop := context.WithCancel(t.Context())
 			stopped, refusal := make(chan error), make([]byte, 32<<10)
-			go func() {
-				stopped <- Serve(ctx, listener, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { _, _ = w.Write(refusal) }), slog.New(slog.DiscardHandler))
-			}()
+			var begun atomic.Int64
+			refuse := func(w http.ResponseWriter, _ *http.Request) {
+				begun.Add(1)
+				_, _ = w.Write(refusal)
+			}
+			go func() { stopped <- Serve(ctx, listener, http.HandlerFunc(refuse), slog.New(slog.DiscardHandler)) }()
 			for range clients {
 				conn, err := net.Dial("tcp", listener.Addr().String())
 				if err != nil {
@@ -36,7 +40,10 @@ func TestClientsThatReadNoAnswersDoNotDelayAStop(t *testing.T) {
 				_, _ = conn.Write(bytes.Repeat([]byte("PUT /a HTTP/1.1\r\nHost: quarry\r\n"+framing), 700))
 				time.Sleep(check / clients)
 			}
-			time.Sleep(2 * time.Second)
+			// Only a server that waits for its clients is timed. On a slow machine it is still computing their answers.
+			for before := int64(0); before == 0 || before != begun.Load(); time.Sleep(2 * time.Second) {
+				before = begun.Load()
+			}
 			began := time.Now()
 			stop()
 			<-stopped //nolint:errcheck // Only the time counts.
