@@ -10,7 +10,7 @@ TOOLS         = $(CURDIR)/bin/tools
 # They show that real programs work with Quarry; there is no gain to measure. The tag is off because they need
 # those packages. Turn it on ("make test-tools") after a change to the APIs, the console or the metrics. No
 # journal entry treats the tag: see test/README.md.
-TOOL_TESTS    = ./test/backup ./test/console ./test/ffmpeg ./test/monitoring ./test/mount ./test/proxies ./test/release ./test/s3tools ./test/shippers
+TOOL_TESTS    = ./test/shippers ./test/mount ./test/ffmpeg ./test/s3tools ./test/release ./test/backup ./test/console ./test/proxies ./test/monitoring
 TOOL_PACKAGES = age curl fuse3 logrotate rsync jq zstd chromium ffmpeg prometheus awscli rclone nginx libnginx-mod-stream haproxy
 HLS_JS        = 1.7.5
 
@@ -31,16 +31,27 @@ folders_with  = grep -rlE --include='*_test.go' $(1) ./client ./cmd ./internal .
 SHORTENED     = $(shell $(call folders_with,'testing\.Short\b|pgregory.net/rapid') | grep -Ev '$(LONG_TESTS)')
 SIMULATED     = ./test/simulation $(shell $(call folders_with,'quarry/test/rig"'))
 
-# Go starts packages in the order given. Those with real clusters mostly wait, and take longest, so they come first.
-PACKAGES      = $(shell go list ./test/... ./...)
+# Those that are both keep every core busy, and would starve real clusters of the same priority.
+COMPUTED      = $(filter $(SIMULATED),$(SHORTENED))
+
+# These take five to ten minutes each, so they must not wait for their turn among the others.
+LONGEST       = '^(TestPromisesHold(WhileTheClusterChanges|UnderFaults|ThroughAnUpgrade)|TestTheLastReleaseUpgradesNodeByNodeUnderLoad)$$'
+
+RACE_CLUSTERS = ./test/lifecycle ./test/upgrade
+RACE_APIS     = ./test/api ./test/s3
+RACE_COMPUTED = ./test/simulation ./internal/metadata/catalog ./internal/storage/placement
+
+# $(call packages_but,SOME,FIRST) lists all other packages. Go starts them in the order given, so the slowest should come first.
+packages_but  = $(filter-out $(shell go list $(1)),$(shell go list $(2) ./...))
 
 # On a small machine the packages take turns: side by side, their clusters starve each other.
 TURNS         = $(shell [ "$$(OMP_NUM_THREADS= nproc)" -lt 8 ] && echo -p=1)
 TEST_COMMAND ?= go test
 GO_TEST       = $(TEST_COMMAND) -timeout 60m $(TURNS) $(TESTFLAGS)
 
-.PHONY: packages gotestsum shippers compile compile-race test-long-attacks test-long-clusters test-long-simulated test-long-rest
-.PHONY: build demo dist test test-long test-tools test-compare test-memory test-cells test-known-bugs race race-apis race-simulated lint models simulation generate protocol protocol-amend clean
+.PHONY: packages gotestsum shippers compile compile-race compile-others test-real test-simulated race-clusters race-computed
+.PHONY: test-long-attacks test-longest test-long-faults test-long-lifecycle test-long-upgrade test-long-seeds test-long-simulated test-long-rest
+.PHONY: build demo dist test test-long test-tools test-compare test-memory test-cells test-known-bugs race race-apis lint models simulation generate protocol protocol-amend clean
 
 # Without cgo the program is one static file, and Pebble's memory gets huge pages too.
 build:
@@ -53,24 +64,35 @@ dist:
 	rm -rf bin/dist
 	packaging/build.sh bin/dist
 
-test:
-	$(GO_TEST) -short $$(printf '%s\n' $(PACKAGES) | grep -Ev '$(LONG_TESTS)')
+test: test-real test-simulated
+
+test-real:
+	$(GO_TEST) -short $$(printf '%s\n' $(call packages_but,$(COMPUTED),./test/...) | grep -Ev '$(LONG_TESTS)')
+
+test-simulated:
+	$(GO_TEST) -short $(COMPUTED)
 
 test-long:
 	$(GO_TEST) ./...
 
-# What "test-long" adds to "test", in four parts that CI schedules. "test-tools" runs its own folders at full length.
+# What "test-long" adds to "test", in the parts that CI schedules. "test-tools" runs its own folders at full length.
 test-long-attacks:
 	$(GO_TEST) ./test/attacks
 
-test-long-clusters:
-	$(GO_TEST) $$(go list ./... | grep -E '$(LONG_TESTS)' | grep -v '/test/attacks$$')
+test-longest:
+	$(GO_TEST) -run $(LONGEST) ./test/faults ./test/lifecycle ./test/upgrade
+
+test-long-faults test-long-lifecycle test-long-upgrade: test-long-%:
+	$(GO_TEST) -skip $(LONGEST) ./test/$*
+
+test-long-seeds:
+	$(GO_TEST) ./test/simulation
 
 test-long-simulated:
-	$(GO_TEST) $(filter $(SIMULATED),$(SHORTENED))
+	$(GO_TEST) $(filter-out ./test/simulation,$(COMPUTED))
 
 test-long-rest:
-	$(GO_TEST) $(filter-out $(SIMULATED) $(TOOL_TESTS),$(SHORTENED))
+	$(GO_TEST) $(or $(TURNS),-p=4) ./test/s3 $(filter-out $(SIMULATED) $(TOOL_TESTS),$(SHORTENED))
 
 shippers: bin/shippers/usr
 	$(call install,$(SHIPPER_LIBRARIES))
@@ -91,7 +113,7 @@ bin/hls/hls.min.js:
 test-tools: shippers bin/hls/hls.min.js
 	$(call install,$(TOOL_PACKAGES))
 	@[ -w /dev/fuse ] || echo "This machine has no FUSE, so the tests of the mount are skipped."
-	$(GO_TEST) -tags tools $(TOOL_TESTS)
+	$(GO_TEST) $(or $(TURNS),-p=5) -tags tools $(TOOL_TESTS)
 
 # The module compare/, of which "lint" sees only the parts that build without Ceph's headers.
 test-compare:
@@ -112,16 +134,21 @@ test-known-bugs:
 	go run ./test/knownbug/expectfail $(BUGS)
 
 # The tests on test/rig skip themselves here. The detector slows the nodes so much that more packages at once would starve them.
+# The first ones are slow but light, and those with many clusters come last, when "race-clusters" has fewer beside them.
 race:
-	$(GO_TEST) $(or $(TURNS),-p=8) -race -short $(filter-out %/test/simulation %/test/api %/test/s3,$(PACKAGES))
+	$(GO_TEST) $(or $(TURNS),-p=8) -race -short $(call packages_but,$(RACE_CLUSTERS) $(RACE_APIS) $(RACE_COMPUTED),\
+		./internal/gateway/s3api ./internal/metadata/raftgroup ./test/attacks ./internal/... ./client ./test/backup)
 
-# Each of these has dozens of clients share one cluster, which under the detector needs the machine to itself.
+race-clusters:
+	$(GO_TEST) -race -short $(RACE_CLUSTERS)
+
+# Each of these has dozens of clients share one cluster, which under the detector needs idle cores.
 race-apis:
-	$(GO_TEST) -p=1 -race -short ./test/api ./test/s3
+	$(GO_TEST) -p=1 -race -short $(RACE_APIS)
 
-# It takes longest, but has no real timeouts, so CI runs it on the cores that others leave.
-race-simulated:
-	$(GO_TEST) -race -short ./test/simulation
+# These have no real timeouts, so CI runs them on the cores that others leave.
+race-computed:
+	$(GO_TEST) -p=1 -race -short $(RACE_COMPUTED)
 
 packages:
 	$(call install,git openssl spin $(COMPARE_PACKAGES) $(TOOL_PACKAGES) $(SHIPPER_LIBRARIES))
@@ -129,13 +156,18 @@ packages:
 gotestsum:
 	GOBIN=$(TOOLS) go install $(GOTESTSUM)
 
-# These fill Go's cache, so that targets which run side by side do not each compile the same packages.
+# These fill Go's cache, so that targets which run side by side do not each compile the same packages,
+# and that no compiler runs beside a real cluster.
 compile:
 	go list -test -export ./... >/dev/null
 
 compile-race:
 	go list -race -test -export ./... >/dev/null
 	go build -race -o bin/race/quarry ./cmd/quarry
+	go test -race -run TestTheOtherProgramsBuild/future ./test/upgrade
+
+compile-others: shippers bin/hls/hls.min.js
+	go test -run TestTheOtherProgramsBuild ./test/upgrade
 
 lint:
 	GOBIN=$(TOOLS) go install $(GOLANGCI_LINT)
