@@ -37,7 +37,8 @@ COMPUTED      = $(filter $(SIMULATED),$(SHORTENED))
 # These take five to ten minutes each, so they must not wait for their turn among the others.
 LONGEST       = '^(TestPromisesHold(WhileTheClusterChanges|UnderFaults|ThroughAnUpgrade)|TestTheLastReleaseUpgradesNodeByNodeUnderLoad)$$'
 
-RACE_CLUSTERS = ./test/lifecycle ./test/upgrade
+# The first have ten to thirty clusters each. Two take longest, and the others follow each other beside those.
+RACE_CLUSTERS = ./test/lifecycle ./test/upgrade ./client ./test/backup ./internal/migrate ./internal/cli ./test/audit
 RACE_APIS     = ./test/api ./test/s3
 RACE_COMPUTED = ./test/simulation ./internal/metadata/catalog ./internal/storage/placement
 
@@ -134,13 +135,12 @@ test-known-bugs:
 	go run ./test/knownbug/expectfail $(BUGS)
 
 # The tests on test/rig skip themselves here. The detector slows the nodes so much that more packages at once would starve them.
-# The first ones are slow but light, and those with many clusters come last, when "race-clusters" has fewer beside them.
 race:
-	$(GO_TEST) $(or $(TURNS),-p=8) -race -short $(call packages_but,$(RACE_CLUSTERS) $(RACE_APIS) $(RACE_COMPUTED),\
-		./internal/gateway/s3api ./internal/metadata/raftgroup ./test/attacks ./internal/... ./client ./test/backup)
+	$(GO_TEST) $(or $(TURNS),-p=6) -race -short $(call packages_but,$(RACE_CLUSTERS) $(RACE_APIS) $(RACE_COMPUTED),\
+		./internal/gateway/s3api ./internal/metadata/raftgroup ./test/attacks ./internal/gateway/httpserver ./internal/mirror ./internal/storage/store)
 
 race-clusters:
-	$(GO_TEST) -race -short $(RACE_CLUSTERS)
+	$(GO_TEST) $(or $(TURNS),-p=4) -race -short $(RACE_CLUSTERS)
 
 # Each of these has dozens of clients share one cluster, which under the detector needs idle cores.
 race-apis:
