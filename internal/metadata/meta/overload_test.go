@@ -132,6 +132,22 @@ func TestALeaderShedsTheLoadOfManyClientsButRenewsTheirLeases(t *testing.T) {
 	})
 }
 
+func TestALightLoadOutwaitsAPauseOfAllDisks(t *testing.T) {
+	t.Parallel()
+	const pause, writes = 4 * time.Second, 8
+	rig.Play(t, oneShard, func(c *rig.Cluster) {
+		c.Must(c.Append("default/first", []byte{1}))
+		end := c.Runtime.Elapsed() + pause
+		forEachNode(allMetas, func(name string) { slowDown(c, name, pause) })
+		c.Runtime.AfterFunc(time.Second, func() { forEachNode(allMetas, func(name string) { slowDown(c, name, time.Millisecond) }) })
+		task.Each(c.Runtime, writes, writes, func(i int) {
+			c.Sleep(time.Duration(i) * pause / writes)
+			c.Must(c.Meta.Commit(context.Background(), 1, puts(c, fmt.Sprint("default/", i), 1)...).Err)
+			c.Check(c.Runtime.Elapsed() >= end, "write %d met no pause", i)
+		})
+	})
+}
+
 func TestALeaderThatDiesDuringALongEntryIsGivenUpAsSoonAsAnyOther(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, oneShard, func(c *rig.Cluster) {

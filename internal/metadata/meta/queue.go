@@ -10,8 +10,9 @@ import (
 )
 
 // A shard that is offered more than it can do sheds the excess, by the time that requests
-// wait. Its leader takes no more commands while one has waited for longestWait. In each
-// client, a queue in which a request has waited so long does not hold a burst any more, but
+// wait. Its leader takes no more commands while one has waited for longestWait, unless all
+// would fit one batch and only a disk or a follower keeps them. In each client,
+// a queue in which a request has waited so long does not hold a burst any more, but
 // a standing backlog. From then on requests may wait only for shortWait, as in CoDel: the
 // excess is refused quickly, and what does get through has not grown old.
 const (
