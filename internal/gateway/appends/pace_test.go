@@ -95,7 +95,7 @@ func TestWritesThatComeAtTheirOwnRateKeepThePace(t *testing.T) {
 }
 
 func TestEachWriteOfAShortBatchAddsToTheLoad(t *testing.T) {
-	for writes, want := range map[int64]time.Duration{1: 0, 20: paceAt(20_000, moderatePace)} {
+	for writes, want := range map[int64]time.Duration{1: 0, 20: paceAt(20_000, moderatePace), 120: fullBatch * time.Second / 120_000, 400: finestGrid} {
 		if err := sim.NewWorld(1).Run(func(rt *sim.Process) {
 			p := &pacer{rt: rt, gateways: func() int { return 1 }, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
 			var pace time.Duration
@@ -109,6 +109,14 @@ func TestEachWriteOfAShortBatchAddsToTheLoad(t *testing.T) {
 			}
 		}); err != nil {
 			t.Fatal(err)
+		}
+	}
+}
+
+func TestAHeavyLoadHasTheLongestPace(t *testing.T) {
+	for _, load := range []float64{heavyLoad, 2 * heavyLoad} {
+		if pace := paceAt(load, moderatePace); pace != longestPace {
+			t.Errorf("%v writes a second have a pace of %v", load, pace)
 		}
 	}
 }
