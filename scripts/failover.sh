@@ -5,14 +5,14 @@
 #   scripts/failover.sh KILL --rate 40000
 #   scripts/failover.sh STOP --rate 40000
 #
-# The signal comes after AFTER seconds, by default 15. A killed node is started again two seconds later, and a frozen
+# The signal comes after AFTER seconds, by default 15. A killed node is started again after AWAY seconds, by default 2, and a frozen
 # one is woken after ten. The script prints how long it then takes to catch up. The variables of bench.sh apply.
 set -eu
-signal=$1 after=${AFTER:-15}
+signal=$1 after=${AFTER:-15} away=${AWAY:-2}
 shift
 TMPDIR=$(mktemp -d)
 export TMPDIR
-python3 - "$signal" "$after" <<'END' &
+python3 - "$signal" "$after" "$away" <<'END' &
 import glob, json, os, re, signal, subprocess, sys, time, urllib.request
 
 time.sleep(int(sys.argv[2]))
@@ -40,7 +40,7 @@ if sys.argv[1] == "STOP":
     time.sleep(10)
     os.kill(victim["pid"], signal.SIGCONT)
 else:
-    time.sleep(2)
+    time.sleep(int(sys.argv[3]))
     subprocess.Popen(victim["argv"], preexec_fn=cores and (lambda: os.sched_setaffinity(0, cores)))  # "quarry up" ends it.
 began, answered = time.monotonic(), None
 while time.monotonic() < began + 60:
@@ -59,4 +59,4 @@ else:
 END
 fault=$!
 trap 'kill $fault 2>/dev/null || true; rm -rf "$TMPDIR"' EXIT
-"$(dirname "$0")/bench.sh" appends --duration "$((after + 20))s" --quick "$@"
+"$(dirname "$0")/bench.sh" appends --duration "$((after + away + 18))s" --quick "$@"
