@@ -78,7 +78,7 @@ func (a Appends) drive(ctx context.Context, files *archive, unit string, perRequ
 	keeper := &logVerifier{archive: files, settle: a.Settle}
 	stopMonitor := s.monitor(ctx)
 	defer stopMonitor()
-	appends, reads, overwrites := newMeter(s.observe), newMeter(s.observe), newMeter(s.observe)
+	appends, reads, overwrites := newMeter(s.observe), newMeter(s.observeRead), newMeter(s.observe)
 	appends.weight, appends.connections, appends.pace, appends.highestPace = int64(perRequest), connections, a.pace, a.highestPace()
 	reads.connections, overwrites.connections = connections/8+1, connections/8+1
 

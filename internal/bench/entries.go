@@ -60,7 +60,7 @@ func (e Entries) run(ctx context.Context, s *session) error {
 	}
 
 	s.prepareFor(2 * e.Rate)
-	appends, reads := newMeter(s.observe), newMeter(s.observe)
+	appends, reads := newMeter(s.observe), newMeter(s.observeRead)
 	var reading sync.WaitGroup
 	reading.Go(func() {
 		reads.offer(ctx, e.Rate, e.Duration, func() (time.Time, error) {

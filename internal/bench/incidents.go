@@ -28,13 +28,18 @@ func (i *incidents) add(err error) {
 }
 
 // observe files an error, if any, that does not end the scenario.
-func (s *session) observe(err error) {
+func (s *session) observe(err error) { s.file(err, &s.failed) }
+
+// observeRead is observe for a read that goes alongside writes.
+func (s *session) observeRead(err error) { s.file(err, &s.failedReads) }
+
+func (s *session) file(err error, failures *incidents) {
 	switch {
 	case err == nil:
 	case errors.Is(err, ledger.ErrWrong):
 		s.wrong.add(err)
 	default:
-		s.failed.add(err)
+		failures.add(err)
 	}
 }
 
@@ -45,6 +50,9 @@ func (s *session) conclude(outcome error) {
 	}
 	for _, err := range s.failed.examples {
 		s.report.note("failed: %v", err)
+	}
+	for _, err := range s.failedReads.examples {
+		s.report.note("a read failed: %v", err)
 	}
 	for _, err := range s.wrong.examples {
 		s.report.note("%v", err)

@@ -36,7 +36,8 @@ type session struct {
 	report      *Report
 	buffers     sync.Pool // of *[]byte, for records on their way out
 
-	wrong, failed incidents
+	// failedReads are kept apart, since the first failures of an overload are all writes.
+	wrong, failed, failedReads incidents
 
 	foundPaused, switchedRepacking bool
 }
