@@ -79,7 +79,7 @@ type finder struct {
 	scratch *scratchSpace
 	// lookups has a limit for each shard, so that a stopped shard holds up no other.
 	lookups []*flow.Limit
-	// scans counts the long layouts that are being fetched.
+	// scans counts the long layouts that are being fetched, by scanWeight.
 	scans *flow.Limit
 	// memory is for layouts, and for the one window that each read can count on.
 	memory *flow.Limit
@@ -154,11 +154,12 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 // keeps no view open there, and a change of leader cannot break its read.
 func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) (err error) {
 	var found *catalog.Answer
-	permit, atOnce := f.scans.TryAcquire(flowKeyOf(ctx), 1)
+	weight := scanWeight(v.first)
+	permit, atOnce := f.scans.TryAcquire(flowKeyOf(ctx), weight)
 	defer permit.Release()
 	if !atOnce {
 		found, v.first.Extents = v.first, nil
-		if err := permit.Grow(ctx, 1); err != nil {
+		if err := permit.Grow(ctx, weight); err != nil {
 			return err
 		}
 	}

@@ -17,6 +17,8 @@ const (
 	turnWait = 5 * time.Second
 	// mostWaiting is how many requests of one access key may wait for each limit.
 	mostWaiting = 4096
+	// scanCapacity lets one key fetch five layouts of any length at once, or 44 of the shortest that count as long.
+	scanCapacity = 128
 )
 
 // setLimits is the gateway's admission control. Access keys share each limit fairly, which the
@@ -52,7 +54,7 @@ func (s *Service) setLimits() {
 
 	// Each of these requests keeps a core busy for as long as it runs, so few run at once.
 	s.lister.listings = limit(32, turnWait)
-	s.finder.scans = limit(4, turnWait)
+	s.finder.scans = limit(scanCapacity, turnWait)
 	s.layouts = limit(4, turnWait)
 }
 
@@ -91,6 +93,17 @@ func changeWeight(verb catalog.Verb) int64 {
 // lengthWeight is what a long command counts there besides. The shard's queue is bounded in
 // bytes and serves all keys, so the commands that the limit lets in must not fill it.
 func lengthWeight(commandBytes int) int64 { return int64(min(commandBytes/(1<<10), 512)) }
+
+// scanWeight is what a long layout counts in the limit of those: how often its beginning would go into its range.
+// The end of a busy log is little more than that beginning, and its turn goes into waiting for the shard. If only a few
+// of those had a turn at once, they would fail whenever writes make the shard slow (journal/reads-in-an-overload.md).
+func scanWeight(beginning *catalog.Answer) int64 {
+	bytes := int64(1)
+	for _, x := range beginning.Extents {
+		bytes += x.Length
+	}
+	return min(1+(beginning.To-beginning.From)/bytes, scanCapacity/8)
+}
 
 // listingWeight is what a page of so many names or parts counts in the limit of listings.
 func listingWeight(names int) int64 { return int64(min(1+names/1000, 8)) }

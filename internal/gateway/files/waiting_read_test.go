@@ -66,3 +66,14 @@ func TestAReadDoesNotGrowWhileItWaitsForItsLayoutAndNeverMixesVersions(t *testin
 		})
 	}
 }
+
+func TestReadsOfABusyLogsEndDoNotFailForASlowShard(t *testing.T) {
+	const name, pieces, reads = "default/log", 700, 300
+	rig.Play(t, rig.Shape{Shards: 1}, func(c *rig.Cluster) {
+		c.Scatter(name, pieces)
+		c.DelayFrom("gateway-1", 100*time.Millisecond)
+		task.Each(c.Runtime, reads, reads, func(int) {
+			c.Check(bytes.Equal(c.Read(name), bytes.Repeat([]byte{1}, pieces)), "it read other bytes")
+		})
+	})
+}
