@@ -45,7 +45,7 @@ func (s *Service) setLimits() {
 	// These keep one access key from filling the queues on the way to the stores and the shards.
 	s.smallWrites = flow.NewShedder(s.rt, flow.Config{Capacity: appends.QueueBytes, Queue: mostWaiting, Wait: turnWait})
 	s.committer.stranded = limit(appends.QueueBytes/4, 0)
-	s.fetcher.fetches = flow.NewSemaphore(s.rt, 1024)
+	s.fetcher.fetches, s.fetcher.shortFetches = flow.NewSemaphore(s.rt, 1024), flow.NewSemaphore(s.rt, 1024)
 	s.follows = limit(12<<10, 0) // Each may have a call waiting at a meta node, which takes 16,384 from a gateway.
 	for range s.meta.Shards() + 1 {
 		s.finder.lookups = append(s.finder.lookups, limit(256, turnWait))
@@ -65,7 +65,7 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 		"upload_memory": s.receiver.streamMemory, "read_ahead_memory": s.fetcher.readAheadMemory, "temporary_files": s.scratch.openFiles,
 		"decoding_memory": s.decodingMemory, "small_writes": s.smallWrites.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
 		"listings": s.lister.listings, "long_layouts": s.finder.scans, "layout_requests": s.layouts, "stranded_writes": s.committer.stranded,
-		"ingest_memory": s.ingestMemory, "follow_memory": s.watcher.memory,
+		"ingest_memory": s.ingestMemory, "follow_memory": s.watcher.memory, "short_fetches": s.fetcher.shortFetches,
 	} {
 		visit(name, limit)
 	}

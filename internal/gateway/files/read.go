@@ -35,8 +35,8 @@ type fetcher struct {
 	chunks   *chunks.Client
 	buffers  *rpc.BufferPool
 	throttle *readThrottle
-	// fetches counts the windows that are being fetched. No read depends on readAheadMemory.
-	fetches, readAheadMemory *flow.Limit
+	// fetches and shortFetches count the windows that are being fetched. No read depends on readAheadMemory.
+	fetches, shortFetches, readAheadMemory *flow.Limit
 }
 
 // Reader reads one version of a file, whatever becomes of the file meanwhile. It

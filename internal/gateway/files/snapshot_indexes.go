@@ -37,7 +37,7 @@ func (s *Snapshot) ProbeLines(ctx context.Context, probes []*chunks.LineProbe) e
 	for _, p := range probes {
 		bytes += p.Bytes()
 	}
-	permit, err := s.fetcher.fetches.Acquire(ctx, flowKeyOf(ctx), fetchWeight(len(probes), bytes))
+	permit, err := s.fetcher.awaitTurn(ctx, len(probes), bytes)
 	if err != nil {
 		return err
 	}

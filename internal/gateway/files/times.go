@@ -47,7 +47,7 @@ func (f *fetcher) withIndexes(ctx context.Context, v *version, extents []*entry.
 		return err
 	}
 	defer v.memory.Shrink(bytes)
-	permit, err := f.fetches.Acquire(ctx, flowKeyOf(ctx), fetchWeight(len(extents), int(bytes)))
+	permit, err := f.awaitTurn(ctx, len(extents), int(bytes))
 	if err != nil {
 		return err
 	}

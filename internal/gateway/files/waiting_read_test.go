@@ -77,3 +77,19 @@ func TestReadsOfABusyLogsEndDoNotFailForASlowShard(t *testing.T) {
 		})
 	})
 }
+
+func TestAShortReadDoesNotWaitBehindLongOnes(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.Must(c.Append("default/long", make([]byte, 100<<10)))
+		c.Must(c.Append("default/short", []byte("a")))
+		turns := occupy(c, "fetches")
+		var long, short []byte
+		c.Runtime.Go(func() { long = c.Read("default/long") })
+		c.Sleep(time.Second)
+		c.Runtime.Go(func() { short = c.Read("default/short") })
+		c.Sleep(time.Second)
+		c.Check(long == nil && string(short) == "a", "the long read has %d bytes, and the short one %q", len(long), short)
+		turns.Release()
+		c.Until("the long read", time.Second, func() bool { return len(long) == 100<<10 })
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -68,12 +69,21 @@ func (f *fetcher) fetch(ctx context.Context, parts []chunks.Part, bytes int, wai
 	if wait > 0 && !task.Sleep(ctx, f.rt, wait) {
 		return ctx.Err()
 	}
-	permit, err := f.fetches.Acquire(ctx, flowKeyOf(ctx), fetchWeight(len(parts), bytes))
+	permit, err := f.awaitTurn(ctx, len(parts), bytes)
 	if err != nil {
 		return err
 	}
 	defer permit.Release()
 	return f.chunks.Read(ctx, parts)
+}
+
+// awaitTurn lets a fetch in. Short ones have a limit of their own, as a key's fetches wait in order.
+func (f *fetcher) awaitTurn(ctx context.Context, extents, bytes int) (flow.Claim, error) {
+	limit := f.fetches
+	if bytes <= promptBytes {
+		limit = f.shortFetches
+	}
+	return limit.Acquire(ctx, flowKeyOf(ctx), fetchWeight(extents, bytes))
 }
 
 // nextWindow returns the start of a buffer with its holes cleared, and the parts that fill the rest.
