@@ -118,4 +118,4 @@ func ListedBytes(listed []Listed) (bytes int64) {
 }
 
 // fetchWeight is what a window counts in the limit of fetches.
-func fetchWeight(extents, bytes int) int64 { return int64(min(1+extents/8+bytes/(128<<10), 128)) }
+func fetchWeight(extents, bytes int) int64 { return int64(min(1+extents/32+bytes/(128<<10), 128)) }
