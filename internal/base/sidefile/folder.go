@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"slices"
 	"strings"
+	"time"
 
 	"fernhill.example/quarry/internal/base/disk"
 )
@@ -128,6 +129,13 @@ func Close(files []*File) (err error) {
 		err = errors.Join(err, file.close())
 	}
 	return err
+}
+
+// Shrink frees most of a large file that Remove is about to get, as disk.Shorten does. Remove frees what a failure leaves.
+func (f *File) Shrink(elapsed func() time.Duration, rest func(took time.Duration)) {
+	if f.file != nil {
+		_ = disk.Shorten(f.file, f.bytes, disk.FreeStepBytes, elapsed, rest)
+	}
 }
 
 // Remove closes and deletes files that the durable store does not name. If a crash brings them back, Sweep finds them.

@@ -24,6 +24,9 @@ const (
 
 	// If the store takes longer than longestDrain, the applier waits for it, so that a disk which hangs is noticed.
 	longestDrain = 2 * time.Second
+	// The buffers of all groups may be due at once, as when a period of receipts ends. Large drains would then take all threads
+	// and the disk, so few run at a time. That does not bind a checkpoint, nor an applier that must wait for its drain.
+	largeDrainBytes, largeDrainsAtOnce = 1 << 20, 2
 
 	// The buffers of a host hold about this many times the bytes of a segment.
 	bufferedSegments = 2
@@ -88,6 +91,8 @@ func (h *Host) RewrittenBytes() (bytes int64) {
 
 func (b *replicaBuffer) bytes() int { return b.Bytes() + b.backlog().Bytes }
 
+func (b *replicaBuffer) large() bool { return b.bytes()+b.backlog().Rewritten >= largeDrainBytes }
+
 func (b *replicaBuffer) full() bool { return b.bytes()+skippedKeyBytes*b.Skipped() > b.share() }
 
 // noteWriteBack follows each commit, of so many bytes of commands.
@@ -132,11 +137,16 @@ func (b *replicaBuffer) startDrain() {
 	if !b.drainStarted.CompareAndSwap(false, true) {
 		return
 	}
+	large := b.large()
 	if !b.Frozen() {
 		b.Freeze()
 	}
-	b.host.spawn(func(context.Context) {
+	b.host.spawn(func(ctx context.Context) {
 		defer b.drainStarted.Store(false)
+		if large {
+			turn, _ := b.host.largeDrains.Acquire(ctx, flow.NoKey, 1) // A host that stops does without.
+			defer turn.Release()
+		}
 		b.inTurn(func() { b.drainFrozen() })
 	})
 }

@@ -105,7 +105,7 @@ func (a *applier) replaceState(batch kv.Batch) {
 	} else {
 		batch.Commit()
 	}
-	a.group.host.flushStore()
+	a.group.host.remove(a.group.host.flushStore()...)
 }
 
 // view returns a snapshot of the machine's keys, and the state that they belong to. Unless it is
@@ -195,13 +195,25 @@ func (o *obsoleteFiles) take() (files []*sidefile.File) {
 	return files
 }
 
-// flushStore makes the store durable, and removes the side files that it had given up before.
-func (h *Host) flushStore() { h.flushAndRemove(h.obsolete.take()) }
-
-func (h *Host) flushAndRemove(files []*sidefile.File) {
+// flushStore makes the store durable, and returns the side files that it had given up before.
+func (h *Host) flushStore() (obsolete []*sidefile.File) {
+	obsolete = h.obsolete.take()
 	h.config.Store.Flush()
+	return obsolete
+}
+
+func (h *Host) remove(files ...*sidefile.File) {
 	if err := sidefile.Remove(h.config.SideDir, files); err != nil {
 		h.config.Logger.Warn("an old side file could not be removed; the next start tries again", "cause", err)
+	}
+}
+
+// removeSparingly leaves the disk to the log for most of the time. A period's receipts may be a gigabyte.
+func (h *Host) removeSparingly(ctx context.Context, files []*sidefile.File) {
+	const restFactor, longestRest = 3, 20 * time.Millisecond
+	for _, file := range files {
+		file.Shrink(h.rt.Elapsed, func(took time.Duration) { task.Sleep(ctx, h.rt, min(restFactor*took, longestRest)) })
+		h.remove(file)
 	}
 }
 
@@ -209,7 +221,8 @@ func (h *Host) flushAndRemove(files []*sidefile.File) {
 func (h *Host) runRemovals(ctx context.Context) {
 	for h.rt.Wait(ctx, h.obsolete.wake, task.Forever) && task.Sleep(ctx, h.rt, removalDelay) {
 		if files := h.obsolete.take(); len(files) > 0 {
-			h.flushAndRemove(files)
+			h.config.Store.Flush()
+			h.removeSparingly(ctx, files)
 		}
 	}
 }

@@ -108,19 +108,20 @@ func (h *Host) runCheckpoints(ctx context.Context) {
 			drained := readState(h.config.Store, g.id).Index
 			g.do(func() { stored[i] = min(g.applied.Index, drained) })
 		}
-		h.flushStore()
+		obsolete := h.flushStore()
 		for i, g := range groups {
 			g.do(func() { g.flushed = stored[i] })
 		}
 		h.wal.Stretch(h.stretchedSegmentBytes())
 		h.wal.Rotate()
+		h.removeSparingly(ctx, obsolete)
 	}
 }
 
 // drainSparingly follows a large drain with a rest, in which the commits have the disk and the cores to themselves.
 func (h *Host) drainSparingly(ctx context.Context, buffer *replicaBuffer, closeBatch func()) {
-	const largeBytes, restFactor, longestRest = 1 << 20, 2, 100 * time.Millisecond
-	began, large := h.rt.Elapsed(), buffer.bytes()+buffer.backlog().Rewritten >= largeBytes
+	const restFactor, longestRest = 2, 100 * time.Millisecond
+	began, large := h.rt.Elapsed(), buffer.large()
 	if buffer.drain(closeBatch); large {
 		task.Sleep(ctx, h.rt, min(restFactor*(h.rt.Elapsed()-began), longestRest))
 	}

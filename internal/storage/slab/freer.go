@@ -11,7 +11,7 @@ import (
 
 const (
 	freedAtOnceBytes = 256 << 10
-	freeStepBytes    = 4 << 20
+	freeStepBytes    = disk.FreeStepBytes
 	// After each step the disk is left alone for up to freeIdleFactor times as long as the
 	// step took. That pause shrinks to nothing as the queue fills, so freeing keeps up.
 	freeIdleFactor = 10
@@ -63,17 +63,7 @@ func (f *freer) remove(name string) error {
 
 // cut shortens a file for a caller who waits, and so pauses only as long as each step took.
 func (f *freer) cut(file disk.File, size, length int64) error {
-	for size > length {
-		began := f.rt.Elapsed()
-		size = max(size-freeStepBytes, length)
-		if err := file.Truncate(size); err != nil {
-			return err
-		}
-		if size > length {
-			task.Sleep(context.Background(), f.rt, f.rt.Elapsed()-began)
-		}
-	}
-	return nil
+	return disk.Shorten(file, size, length, f.rt.Elapsed, func(took time.Duration) { task.Sleep(context.Background(), f.rt, took) })
 }
 
 // add takes over a file, and reports whether there was room for it.
