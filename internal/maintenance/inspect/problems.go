@@ -216,7 +216,7 @@ func (o observation) slabProblems() (problems []Problem) {
 		advice := "Keep at least three stores up, with free space; for stripes, as many as they are wide."
 		if marked := placement.Emptied(o.roster); len(marked) >= placement.Copies {
 			advice += " Slabs that rest on these stores' marked folders count too: " + strings.Join(marked, ", ") +
-				`. Delete "slabs/WITNESS.emptied" in each folder that is the right one. Keep the wrong ones, and copy their *.slab files to the real disks, overwriting nothing.`
+				`. Stripes that need them get a narrower code, unless repacking is paused or a store is low on disk. Delete "slabs/WITNESS.emptied" in each folder that is the right one. Keep the wrong ones, and copy their *.slab files to the real disks, overwriting nothing.`
 		}
 		doing := "They are being copied, the most endangered first; those of a store that is down, after a minute."
 		if len(o.roster.AwayZones()) > 0 {

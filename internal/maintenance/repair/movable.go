@@ -63,21 +63,30 @@ func (s *scan) rackScan(ctx context.Context, after uint64) error {
 	pages := 0
 	return s.EachPageAfter(ctx, s.shard, after, func(slabs []*catalog.Slab) error {
 		s.considerWhole(s.setAsideAwaiting(ctx, slabs))
-		for _, slab := range slabs {
-			// The slab of an unfinished upload holds nothing that was acknowledged, and cannot be moved.
-			if (slab.Final() || slab.Kind == catalog.SlabKind_SLAB_KIND_STAGING) && placement.RestsOnEmptied(s.plan.roster, slab.Code, slab.Stores()) {
-				s.unanchored++
-			}
-		}
+		unanchored := s.countUnanchored(slabs)
 		bound, toRacks, toZones := boundSlabs(s.plan.roster, slabs)
 		s.rackBound, s.zoneBound = s.rackBound+toRacks, s.zoneBound+toZones
-		_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byRacks(bound)) // The next round tries again.
+		_, _ = s.Meta.DoAll(ctx, s.shard, append(s.restripes.byRacks(bound), s.restripes.byMarks(s.plan.roster, unanchored)...)) // The next round tries again.
 		if pages++; pages < rackScanPages || len(slabs) == 0 {
 			return nil
 		}
 		s.plan.rackScannedTo = slabs[len(slabs)-1].Id
 		return inventory.ErrEnough
 	})
+}
+
+// countUnanchored counts the slabs that rest on marked folders, and returns those of them that are whole and may be rewritten now.
+func (s *scan) countUnanchored(slabs []*catalog.Slab) (whole []*catalog.Slab) {
+	for _, slab := range slabs {
+		// The slab of an unfinished upload holds nothing that was acknowledged, and cannot be moved.
+		if !slab.Final() && slab.Kind != catalog.SlabKind_SLAB_KIND_STAGING || !placement.RestsOnEmptied(s.plan.roster, slab.Code, slab.Stores()) {
+			continue
+		}
+		if s.unanchored++; slab.Final() && !s.wasExamined(slab) && !s.plan.zoneAway {
+			whole = append(whole, slab)
+		}
+	}
+	return whole
 }
 
 func (s *scan) considerWhole(slabs []*catalog.Slab) {

@@ -104,6 +104,18 @@ func (r *restripePlan) byRacks(slabs []*catalog.Slab) (commands []*catalog.Comma
 	return commands
 }
 
+// byMarks takes whole slabs that rest on marked folders. If a stripe needs more fragments than the unmarked
+// stores can take, no move of fragments can save it either. With no unmarked store at all, no repack can.
+func (r *restripePlan) byMarks(current *roster.Roster, slabs []*catalog.Slab) (commands []*catalog.Command) {
+	anchored := func(code entry.Code) bool { return placement.HasLastingAnchors(current, code, r.dead) }
+	for _, slab := range slabs {
+		if r.shortLeft > 0 && slab.Code.Striped() && !anchored(slab.Code) && anchored(entry.Code_CODE_COPIES) {
+			commands, r.shortLeft = append(commands, restripe(slab)), r.shortLeft-1
+		}
+	}
+	return commands
+}
+
 func restripe(slab *catalog.Slab) *catalog.Command {
 	return &catalog.Command{Kind: &catalog.Command_EvacuateSlab{EvacuateSlab: slab.Id}}
 }

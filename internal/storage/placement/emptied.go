@@ -47,13 +47,20 @@ func MustStay(chunk *entry.Chunk, allEmptiedAt uint64) bool {
 // RepackCode is ColdCode for a repack: the widest for which Anchor can find enough other stores.
 func RepackCode(current *roster.Roster) entry.Code {
 	code, emptied := ColdCode(current), Emptied(current)
-	for ; code.Striped() && RestsOnEmptied(current, code, emptied); code-- {
-		stores := current.WithRole(config.Store)
-		if hasPlaces(code.Needed(), stores, stripeCaps(code, stores), func(n *roster.Node) bool { return TakesSlabs(n) && !n.Emptied }) {
-			break
-		}
+	for code.Striped() && RestsOnEmptied(current, code, emptied) && !hasAnchors(current, code, TakesSlabs) {
+		code--
 	}
 	return code
+}
+
+// HasLastingAnchors reports whether a slab of a code can do without the emptied stores when the drains are over,
+// and all others up but for the lost ones.
+func HasLastingAnchors(current *roster.Roster, code entry.Code, lost func(store string) bool) bool {
+	return hasAnchors(current, code, func(n *roster.Node) bool { return n.InService() && !lost(n.Name) })
+}
+
+func hasAnchors(current *roster.Roster, code entry.Code, usable test) bool {
+	return hasPlaces(code.Needed(), current.WithRole(config.Store), Caps(current, code), func(n *roster.Node) bool { return usable(n) && !n.Emptied })
 }
 
 // NeedsReplaced reports whether a slab on the listed stores must not give up a copy that it has replaced on another.
