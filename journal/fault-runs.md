@@ -1869,7 +1869,7 @@ On 29c494e8, at a load of 200 to 850. Once each. A model of all files judged eac
 | an idle cluster with lifetimes of 30, 37 and 38 days | **Failed:** [it merged two slabs again and again](large-slabs.md#what-failed). Mended |
 | stripes of 6+3, after six of nine stores became hard disks | **Failed:** the reclaim did not end. Mended |
 | a store is killed as its scrub finds rot | Held: the copy was replaced 34 s after its restart |
-| a reclaim beside a frame that is lost in all copies | The other files were moved. The slab stayed until the hurt file was deleted, as documented, but `waits_for` did not name the cause |
+| a reclaim beside a frame that is lost in all copies | The other files were moved. The slab stayed until the hurt file was deleted, as documented, but `waits_for` did not name the cause. Mended, also for a slab whose stores are all down |
 | `test/lifecycle` | **Did not finish** in ten minutes. `TestEveryFounderIsReplacedUnderLoad` **failed:** a removal was rightly refused, but with the exit code for an uncertain write, probably as a first attempt had got no answer |
 | `-race -short` of `repack`, `repair`, `inventory` and `store` | Passed |
 
@@ -1900,9 +1900,26 @@ Both ran on b3f8a78d, side by side on a busy machine. Neither knows of retention
 | the history check, seed 884129, strict | Every promise held, in all five parts |
 | the general check, seed 553071 | 8 parts held. **One failed,** and the run was ended after 16 minutes, with 9 of its eleven parts done |
 
-**The failure is open.** It is `-duration 3m -rate 5000 -meta 5 -store 6 -episodes beyond-leases,no-metas,drain,replicas,rot`, with 49 faults. Nothing was lost or unreadable, but four minutes after the last fault two slabs still had fewer than three good copies.
+The failure, [since explained and mended](#stripes-on-marked-folders), is `-duration 3m -rate 5000 -meta 5 -store 6 -episodes beyond-leases,no-metas,drain,replicas,rot`, with 49 faults. Nothing was lost or unreadable, but four minutes after the last fault two slabs still had fewer than three good copies.
 A store had come back on an empty disk 30 s before the faults ended. Repairs brought 147 such slabs down to two, and no node logged a failed repair after that, so those two were probably never tried.
-Which slabs they were is not known. Suspects are a standby slab that stays open without being written, and the scrub's move into the stores. It was not repeated, and has no test.
+The first suspects, both wrong, were a standby slab that stays open without being written, and the scrub's move into the stores.
+
+### Stripes on marked folders
+
+Three of the six stores had come back on empty disks, and nobody had vouched for them. A 4+2 stripe lies on all six, so one from before the third disk rests on marked folders, which counts as short of a copy.
+Repair only knew how to move a fragment to an unmarked store, and each of those had one already. The run's report gave it away: a file still ended in 4+2, although no repack writes that code beside three marks of six.
+The logs name no slab, so that the two were such stripes is an inference. `TestAStripeOnTooManyMarkedFoldersBecomesHealthyByItself` shows the same symptom without the fix, also for 6+3 with four marks of nine.
+
+| option | verdict |
+|---|---|
+| do not count such stripes | The status would be healthy while a stripe could be lost with folders that may be wrong ones |
+| wait for the operator's word | That is what it did, against the promise to become healthy by itself |
+| **repack them in a code for which the unmarked stores suffice** | Kept. New cold files get that code already, and all return to the wider one after the operator's word |
+
+The price is up to twice the room for cold data, and two rewrites, if disks are replaced without vouching for them. As after the loss of a store, a shard empties 64 stripes at a time, and none while a store is low on disk or a zone is away.
+A stripe keeps its code wherever moves can save it.
+
+The same command, once, with the fix and at a load of 40 to 100: **every promise held,** with 51 faults and 1,019,233 appends saved. Health came 89 s after the episode with the third empty disk, and no flooded file ended in 4+2.
 
 ## A starved cluster under the race detector
 
