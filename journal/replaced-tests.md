@@ -1941,3 +1941,13 @@ The network now changes the keys once, at the outage. The cases and their expect
 `TestClientsThatReadNoAnswersDoNotDelayAStop` stopped its server two seconds after the last client had sent its 700 requests. On a slow machine, under the race detector,
 the server was then still making 56,000 answers of 32 KiB, so the test timed that work, and failed in two runs of six. It now waits until no request has begun for two seconds, as is so at once on a quick machine.
 The clients, the requests and the limit of 8 s are the same. At a load of 100 on 18 cores, six stops under the detector took 2.1 to 2.2 s. With the old fault put back, both cases fail, after 14 and 22 s.
+
+## The bytes that a small cold read fetches
+
+`TestColdFilesTakeHalfTheSpace` failed under the race detector: 9 of 16 reads of 64 KiB seemed to fetch 1.5 to 6.5 MB. It counted all that the stores read from their disks meanwhile, and since each store scrubs itself, one of nine is nearly always doing so.
+**The reads were not at fault.** Under the detector and at a load of 40 to 100, 40 rounds of four reads and a second's pause each had the stores send exactly 524,370 bytes, while their disks gave 0.5 to 12.7 MB.
+A store's disk is read without an answer being sent only by a verification or the witness; merging, indexing and hedged reads would all have shown in what was sent.
+
+The test now counts what the stores send, by `quarry_store_served_bytes_total`, with repacking paused for those reads. Its reads and limits are the same.
+That would miss a store that reads more than it sends, so `TestASmallReadOfAColdFileTakesLittleFromTheDisks` holds the disks to the same limits, in simulated time. No other test used that counter.
+**No second reader has checked this yet.**

@@ -15,6 +15,8 @@ func storeMetrics(server *store.Server, class config.Class) prometheus.Collector
 			metrics.Number("quarry_store_used_bytes", "Bytes in this store's slabs.", func(u store.Usage) int64 { return u.StoredBytes }),
 			metrics.Number("quarry_store_free_bytes", "Free bytes on this store's disk.", func(u store.Usage) int64 { return u.FreeBytes }),
 			metrics.Number("quarry_store_copies", "Copies of slabs on this store.", func(u store.Usage) int64 { return u.Copies }),
+			metrics.Number("quarry_store_served_bytes_total", "Bytes sent to readers. The scrub's reads are not among them.",
+				func(store.Usage) int64 { return server.ServedBytes.Load() }),
 			metrics.Flag("quarry_store_hard_disk", "Whether the store's class is hdd.", func(store.Usage) bool { return class == config.HDD }),
 			metrics.Flag("quarry_store_full", "Whether the store refuses new bytes.", func(u store.Usage) bool { return u.Full }),
 			metrics.Flag("quarry_store_failed", "Whether its disk is out of service, having failed a write, hanging, or belonging to other metadata.",

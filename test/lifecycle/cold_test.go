@@ -95,18 +95,20 @@ func TestColdFilesTakeHalfTheSpace(t *testing.T) {
 		t.Errorf("status of %d cold bytes: %+v", logical, cold)
 	}
 
-	// A scrub or a slow store adds to some reads, so the median counts.
+	// A slow store adds to some reads, so the median counts. A repacker's reads would be counted too.
+	cluster.PauseRepack(t)
 	var fetched []int64
 	for offset := 1; offset < 20*mib; offset += mib + 333_333 {
-		before := storeBytesRead(t, cluster)
+		before := storeBytesServed(t, cluster)
 		cluster.File(t, "large/0").Do("GET", "", nil, fmt.Sprintf("Range: bytes=%d-%d", offset, offset+64*kib-1)).
 			Want(t, 206).WantBody(t, large["large/0"][offset:][:64*kib])
-		fetched = append(fetched, storeBytesRead(t, cluster)-before)
+		fetched = append(fetched, storeBytesServed(t, cluster)-before)
 	}
 	slices.Sort(fetched)
 	if t.Log("reads of 64 KiB fetched", fetched); fetched[0] < 64*kib || fetched[len(fetched)/2] > 512*kib {
 		t.Error("that is too much, or was not counted")
 	}
+	cluster.ResumeRepack(t)
 
 	// What is left of the shared stripes moves out, and they go.
 	for key := range large {
@@ -123,9 +125,9 @@ func TestColdFilesTakeHalfTheSpace(t *testing.T) {
 	wantSound(t, cluster)
 }
 
-func storeBytesRead(t *testing.T, cluster *testcluster.Cluster) (total int64) {
+func storeBytesServed(t *testing.T, cluster *testcluster.Cluster) (total int64) {
 	t.Helper()
-	counter := regexp.MustCompile(`(?m)^quarry_disk_read_bytes_total (\S+)`)
+	counter := regexp.MustCompile(`(?m)^quarry_store_served_bytes_total (\S+)`)
 	for _, store := range cluster.Role("store") {
 		count, err := strconv.ParseFloat(string(counter.FindSubmatch(store.Endpoint().Do(t, "GET", "/metrics", nil).Body)[1]), 64)
 		if err != nil {

@@ -27,6 +27,8 @@ type Disk struct {
 	Dead, ReadOnly bool
 	// Hung keeps each sync waiting.
 	Hung bool
+	// ReadBytes counts what has been asked of its files.
+	ReadBytes int64
 
 	world           *World
 	cached, durable map[string]*inode

@@ -61,6 +61,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 	if offset < 0 {
 		return 0, fs.ErrInvalid
 	}
+	f.disk.ReadBytes += int64(len(buffer))
 	f.disk.Arm.move(f.mount, 1, int64(len(buffer)))
 	cached, done := &f.inode.cached, 0
 	eachSector(offset, min(int64(len(buffer)), cached.size-offset), func(index, from, to int64) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -67,6 +68,27 @@ func TestNoSmallReadOfAColdFileFetchesMuch(t *testing.T) {
 			})
 		})
 	}
+}
+
+// A scrub may add to some reads, so the median counts.
+func TestASmallReadOfAColdFileTakesLittleFromTheDisks(t *testing.T) {
+	rig.Play(t, rig.Shape{Stores: 9}, func(c *rig.Cluster) {
+		f, stores := newColdFile(c, 9<<20, 256), c.Stores(coldName)
+		readSoFar := func() (total int64) {
+			for _, name := range stores {
+				total += c.Disks[name].ReadBytes
+			}
+			return total
+		}
+		var read []int64
+		for from := 1; from < len(f.content)-64<<10; from += 333_333 {
+			before := readSoFar()
+			f.fetchedFor(from, 64<<10)
+			read = append(read, readSoFar()-before)
+		}
+		slices.Sort(read)
+		c.Check(read[0] >= 64<<10 && read[len(read)/2] <= 512<<10, "reads of 64 KiB took %v from the disks", read)
+	})
 }
 
 func TestReadsStopRebuildingOnceTheFragmentHasANewStore(t *testing.T) {
