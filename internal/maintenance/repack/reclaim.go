@@ -3,6 +3,8 @@ package repack
 import (
 	"context"
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,6 +56,7 @@ func (r *Repacker) Reclaiming(ctx context.Context) (Reclaiming, error) {
 	}
 	var mu sync.Mutex
 	all := Reclaiming{Done: true}
+	var unmoved []uint64
 	err := r.meta.EachShard(func(shard uint32) error {
 		for page, more := (&catalog.Page{}), true; more; {
 			answer, err := r.meta.Ask(ctx, shard, partlyDeadQuery(page))
@@ -61,23 +64,42 @@ func (r *Repacker) Reclaiming(ctx context.Context) (Reclaiming, error) {
 				return err
 			}
 			mu.Lock()
-			all.add(answer)
+			unmoved = append(unmoved, all.add(answer)...)
+			unmoved = unmoved[:min(len(unmoved), catalog.MaxPage)] // In the end only those are left that cannot move.
 			mu.Unlock()
 			page, more = &catalog.Page{After: answer.LastId}, answer.More && answer.Summary.GetReclaimAskedAt() != 0
 		}
 		return nil
 	})
 	if nodes := r.meta.Roster(); !all.Done && !all.AskedAt.IsZero() {
-		all.WaitsFor = bulkWaitsFor(nodes, entry.WidestCode)
+		causes := []string{bulkWaitsFor(nodes, entry.WidestCode), r.readsWaitFor(ctx, unmoved)}
+		all.WaitsFor = strings.Join(slices.DeleteFunc(causes, func(cause string) bool { return cause == "" }), ", and for ")
 	}
 	return all, err
 }
 
-func (r *Reclaiming) add(page *catalog.Answer) {
+// readsWaitFor says what may keep the live bytes of some slabs from being read, if anything.
+func (r *Repacker) readsWaitFor(ctx context.Context, slabs []uint64) string {
+	slices.Sort(slabs)
+	records, _ := r.meta.Slabs(ctx, slices.Compact(slabs)) // The next look asks again.
+	nodes := r.meta.Roster()
+	for _, slab := range records.Found {
+		if up := slices.DeleteFunc(slab.Stores(), func(name string) bool { return !nodes.Node(name).Serving() }); len(up) < slab.Code.Needed() {
+			return `stores that are down, without which some slabs cannot be read: see "quarry status"`
+		}
+	}
+	if len(records.Suspect)+len(records.Forgotten) > 0 {
+		return `the repair of damaged slabs. One with bytes that are lost in all copies stays until their files are replaced or deleted: "quarry fsck" names those`
+	}
+	return ""
+}
+
+// add returns the slabs whose live bytes have yet to be moved.
+func (r *Reclaiming) add(page *catalog.Answer) (unmoved []uint64) {
 	summary := page.GetSummary()
 	r.Paused, r.Done = r.Paused || summary.GetRepackPaused(), r.Done && summary.GetReclaimBefore() != 0
 	if summary.GetReclaimAskedAt() == 0 {
-		return
+		return nil
 	}
 	if asked := time.Unix(0, summary.ReclaimAskedAt).UTC(); r.AskedAt.IsZero() || asked.Before(r.AskedAt) {
 		r.AskedAt = asked
@@ -85,6 +107,10 @@ func (r *Reclaiming) add(page *catalog.Answer) {
 	for _, hold := range page.Holds {
 		if hold.DeadBy(max(summary.ReclaimBefore, summary.ReclaimAskedAt)) {
 			r.Done, r.Slabs, r.MovingBytes = false, r.Slabs+1, r.MovingBytes+hold.LiveBytes-hold.SavedBytes
+			if hold.LiveBytes > 0 {
+				unmoved = append(unmoved, hold.Slab)
+			}
 		}
 	}
+	return unmoved
 }
