@@ -86,6 +86,14 @@ A store that is alone in one of three racks is waited for, up to 40 ms.
 ## A restarted store's room
 
 A restarted store reserved only the stored length of its staged copies, although [primed records](primed-staging.md) grow in their repack. In a test, 2.5 MB stayed free where 4.7 were needed.
-It now asks the shards' holds what compression has saved on the live records, and reserves that too. That is too much for records whose repack compresses as well, but only until they are repacked.
-In a simulation with repacking paused, a restarted store that held only compressed ingest called itself full at 13 %. It took writes again within a minute of repacking. That is not mended.
-Writing the exact growth beside each copy would have cost each batch another write.
+It then asked the shards' holds what compression had saved on the live records, and reserved that too. That is too much for ingested records, which are staged as their repack stores them.
+In a simulation with repacking paused, a restarted store that held only those called itself full at 13 %.
+
+| option | verdict |
+|---|---|
+| write the exact growth beside each copy | It costs each batch another write |
+| have the holds count primed records apart | The metadata cannot tell those from other compressed records of up to 64 KiB, unless each append's entry grows |
+| **the writer reports a slab's growth when it leaves that** | Kept. It sends that command anyway, so appends cost nothing more, and the count is what the stores had before their restart |
+
+The holds' count still stands in until the report comes, which is seconds, and for the last slabs of a writer that has died, until those are repacked.
+*Wrong guess:* that no report comes for a closed slab. After a store's restart, repair closes its open slabs before their writers leave them.

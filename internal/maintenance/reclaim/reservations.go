@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -22,14 +23,14 @@ const (
 )
 
 // ReservationRestorer runs after a restart of a store. It reserves the room for repacking the
-// staged copies again. Only the records tell which copies those are, and only the holds how much they may grow.
+// staged copies again. Only the records tell which copies those are, and how much they may grow.
 type ReservationRestorer struct {
 	inventory.Checker
 	Inventory store.Inventory
 }
 
 // Run asks nothing while the disk has ample room to repack all that it started with, and
-// ends once every shard has answered.
+// ends once every shard has answered, and no reservation rests on a guess.
 func (r ReservationRestorer) Run(ctx context.Context) {
 	unbooked, mostBytes := map[uint32][]slab.ID{}, r.Inventory.Usage().StoredBytes
 	for id := range r.Inventory.Copies() {
@@ -55,25 +56,52 @@ func (r ReservationRestorer) Run(ctx context.Context) {
 }
 
 type stagedCopy struct {
-	id     slab.ID
-	record *catalog.Slab
+	id slab.ID
+	// guessed is set once the holds have stood in for its writer's word.
+	guessed bool
 }
 
-// addGrowth reserves what compression has saved on the live records too, as a repack may have to spell them out.
-// It goes by the shards that answer, and returns the copies that are left for another try because one did not.
+// addGrowth reserves the room by which some copies may grow in their repack, and returns those that are left for another try.
 func (r ReservationRestorer) addGrowth(ctx context.Context, copies []stagedCopy) (left []stagedCopy) {
 	for page := range slices.Chunk(copies, restorePage) {
-		records := make([]*catalog.Slab, len(page))
-		for i, held := range page {
-			records[i] = held.record
+		left = append(left, r.addGrowthOfPage(ctx, page)...)
+	}
+	return left
+}
+
+// addGrowthOfPage goes by what a slab's writer has said on leaving it. Until then, or if that has died, it reserves all that
+// compression has saved on the live records. That is too much, as only primed ones are spelled out by a repack.
+func (r ReservationRestorer) addGrowthOfPage(ctx context.Context, page []stagedCopy) (left []stagedCopy) {
+	if !r.Meta.Roster().Allows(protocol.PrimedStaging) {
+		return nil
+	}
+	ctx, cancel := r.Runtime.WithTimeout(ctx, passTimeout)
+	defer cancel()
+	ids := make([]slab.ID, len(page))
+	for i, held := range page {
+		ids[i] = held.id
+	}
+	looking, stop := r.Runtime.WithTimeout(ctx, passTimeout/2)
+	defer stop()
+	records, lookErr := r.Meta.Slabs(looking, slabsOf(ids))
+	var unreported []stagedCopy
+	var asked []*catalog.Slab
+	for _, held := range page {
+		switch record := records.Found[held.id.Slab]; {
+		case record == nil && lookErr == nil:
+		case record != nil && record.GrowthBytes != nil:
+			r.Inventory.CorrectReservation(held.id, *record.GrowthBytes)
+		case record == nil || held.guessed:
+			left = append(left, held)
+		default:
+			unreported, asked = append(unreported, held), append(asked, record)
 		}
-		asking, cancel := r.Runtime.WithTimeout(ctx, passTimeout/2)
-		holdings, err := r.Holdings(asking, slices.Compact(records))
-		if cancel(); err != nil {
-			left = append(left, page...)
-		}
-		for _, held := range page {
-			r.Inventory.RestoreReservation(held.id, holdings[held.id.Slab].SavedBytes)
+	}
+	holdings, err := r.Holdings(ctx, slices.Compact(asked)) // What the shards that answer hold counts meanwhile.
+	for _, held := range unreported {
+		saved := holdings[held.id.Slab].SavedBytes
+		if r.Inventory.RestoreReservation(held.id, saved); err != nil || saved > 0 {
+			left = append(left, stagedCopy{held.id, err == nil})
 		}
 	}
 	return left
@@ -91,7 +119,7 @@ func (r ReservationRestorer) restore(ctx context.Context, copies []slab.ID) (sta
 		for _, held := range copies[start:] {
 			if record := records.Found[held.Slab]; record != nil && record.Kind == catalog.SlabKind_SLAB_KIND_STAGING {
 				r.Inventory.RestoreReservation(held, 0)
-				staged = append(staged, stagedCopy{held, record})
+				staged = append(staged, stagedCopy{id: held})
 			}
 		}
 		copies = copies[:start]

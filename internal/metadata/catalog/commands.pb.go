@@ -4260,7 +4260,9 @@ type LeaveSlab struct {
 	// Where the last chunk ends that all copies have.
 	Length int64 `protobuf:"varint,3,opt,name=length,proto3" json:"length,omitempty"`
 	// The record as it was made, in case the home shard has gone back since.
-	Record        *Slab `protobuf:"bytes,120,opt,name=record,proto3" json:"record,omitempty"`
+	Record *Slab `protobuf:"bytes,120,opt,name=record,proto3" json:"record,omitempty"`
+	// As in the slab's record.
+	GrowthBytes   *int64 `protobuf:"varint,6000,opt,name=growth_bytes,json=growthBytes,proto3,oneof" json:"growth_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4321,6 +4323,13 @@ func (x *LeaveSlab) GetRecord() *Slab {
 		return x.Record
 	}
 	return nil
+}
+
+func (x *LeaveSlab) GetGrowthBytes() int64 {
+	if x != nil && x.GrowthBytes != nil {
+		return *x.GrowthBytes
+	}
+	return 0
 }
 
 // CloseSlab records that the shards which may name a slab have fenced it, except the silent ones.
@@ -5819,12 +5828,14 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vDemandCheck\x12\x16\n" +
 	"\x06writer\x18\x01 \x01(\x04R\x06writer\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12%\n" +
-	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\"}\n" +
+	"\x0eroster_version\x18\x03 \x01(\x04R\rrosterVersion\"\xb7\x01\n" +
 	"\tLeaveSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +
 	"\x06length\x18\x03 \x01(\x03R\x06length\x12,\n" +
-	"\x06record\x18x \x01(\v2\x14.quarry.catalog.SlabR\x06record\"\xb8\x01\n" +
+	"\x06record\x18x \x01(\v2\x14.quarry.catalog.SlabR\x06record\x12'\n" +
+	"\fgrowth_bytes\x18\xf0. \x01(\x03H\x00R\vgrowthBytes\x88\x01\x01B\x0f\n" +
+	"\r_growth_bytes\"\xb8\x01\n" +
 	"\tCloseSlab\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\x12\x18\n" +
@@ -6254,6 +6265,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_SetFullBuckets)(nil),
 	}
 	file_internal_metadata_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[30].OneofWrappers = []any{}
 	file_internal_metadata_catalog_commands_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -1410,6 +1410,10 @@ func (m *LeaveSlab) CloneVT() *LeaveSlab {
 	r.Writer = m.Writer
 	r.Length = m.Length
 	r.Record = m.Record.CloneVT()
+	if rhs := m.GrowthBytes; rhs != nil {
+		tmpVal := *rhs
+		r.GrowthBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -4370,6 +4374,9 @@ func (this *LeaveSlab) EqualVT(that *LeaveSlab) bool {
 		return false
 	}
 	if !this.Record.EqualVT(that.Record) {
+		return false
+	}
+	if p, q := this.GrowthBytes, that.GrowthBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -9065,6 +9072,15 @@ func (m *LeaveSlab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrowthBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.GrowthBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf7
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Record != nil {
 		size, err := m.Record.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -12023,6 +12039,9 @@ func (m *LeaveSlab) SizeVT() (n int) {
 	if m.Record != nil {
 		l = m.Record.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.GrowthBytes != nil {
+		n += 3 + protohelpers.SizeOfVarint(uint64(*m.GrowthBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -21274,6 +21293,26 @@ func (m *LeaveSlab) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GrowthBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -32689,6 +32728,26 @@ func (m *LeaveSlab) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GrowthBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -3044,7 +3044,9 @@ type Slab struct {
 	// Older copies than that, which have been replaced. They stay until they are found to agree with the listed ones.
 	Kept []*Copy `protobuf:"bytes,101,rep,name=kept,proto3" json:"kept,omitempty"`
 	// While it is open: the incarnation of each copy's store, as its writer knew them before the first byte.
-	Incarnations  []uint64 `protobuf:"fixed64,160,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	Incarnations []uint64 `protobuf:"fixed64,160,rep,packed,name=incarnations,proto3" json:"incarnations,omitempty"`
+	// How much more than a staging slab's bytes their repack may take, once its writer has left it. It needs protocol.PrimedStaging.
+	GrowthBytes   *int64 `protobuf:"varint,6000,opt,name=growth_bytes,json=growthBytes,proto3,oneof" json:"growth_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3210,6 +3212,13 @@ func (x *Slab) GetIncarnations() []uint64 {
 		return x.Incarnations
 	}
 	return nil
+}
+
+func (x *Slab) GetGrowthBytes() int64 {
+	if x != nil && x.GrowthBytes != nil {
+		return *x.GrowthBytes
+	}
+	return 0
 }
 
 // InventoryDigest holds the sums of an entry.InventoryDigest: what one store should have.
@@ -3741,7 +3750,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\rR\x02id\"5\n" +
 	"\x03Gap\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\xca\x05\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\x84\x06\n" +
 	"\x04Slab\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x18.quarry.catalog.SlabKindR\x04kind\x12/\n" +
@@ -3762,8 +3771,10 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0funfenced_shards\x18  \x03(\rR\x0eunfencedShards\x12)\n" +
 	"\x10last_unconfirmed\x18d \x01(\rR\x0flastUnconfirmed\x12(\n" +
 	"\x04kept\x18e \x03(\v2\x14.quarry.catalog.CopyR\x04kept\x12#\n" +
-	"\fincarnations\x18\xa0\x01 \x03(\x06R\fincarnationsB\x11\n" +
-	"\x0f_written_length\"D\n" +
+	"\fincarnations\x18\xa0\x01 \x03(\x06R\fincarnations\x12'\n" +
+	"\fgrowth_bytes\x18\xf0. \x01(\x03H\x01R\vgrowthBytes\x88\x01\x01B\x11\n" +
+	"\x0f_written_lengthB\x0f\n" +
+	"\r_growth_bytes\"D\n" +
 	"\x0fInventoryDigest\x12\x12\n" +
 	"\x04sums\x18\x01 \x03(\x06R\x04sums\x12\x1d\n" +
 	"\n" +

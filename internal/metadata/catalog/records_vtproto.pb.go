@@ -929,6 +929,10 @@ func (m *Slab) CloneVT() *Slab {
 		copy(tmpContainer, rhs)
 		r.Incarnations = tmpContainer
 	}
+	if rhs := m.GrowthBytes; rhs != nil {
+		tmpVal := *rhs
+		r.GrowthBytes = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2453,6 +2457,9 @@ func (this *Slab) EqualVT(that *Slab) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if p, q := this.GrowthBytes, that.GrowthBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -5219,6 +5226,15 @@ func (m *Slab) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.GrowthBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.GrowthBytes))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xf7
+		i--
+		dAtA[i] = 0x80
+	}
 	if len(m.Incarnations) > 0 {
 		for iNdEx := len(m.Incarnations) - 1; iNdEx >= 0; iNdEx-- {
 			i -= 8
@@ -6783,6 +6799,9 @@ func (m *Slab) SizeVT() (n int) {
 	}
 	if len(m.Incarnations) > 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(len(m.Incarnations)*8)) + len(m.Incarnations)*8
+	}
+	if m.GrowthBytes != nil {
+		n += 3 + protohelpers.SizeOfVarint(uint64(*m.GrowthBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14070,6 +14089,26 @@ func (m *Slab) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnations", wireType)
 			}
+		case 6000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GrowthBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -21864,6 +21903,26 @@ func (m *Slab) UnmarshalVTUnsafe(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field Incarnations", wireType)
 			}
+		case 6000:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GrowthBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.GrowthBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -121,8 +121,15 @@ func (t *slabTable) leave(c *LeaveSlab) {
 	if r := c.Record; slab == nil && r != nil && r.Kind != SlabKind_SLAB_KIND_PACK && r.Code.Known() && !r.Code.Striped() && t.skipped(c.Slab) {
 		slab = firstRecord(c.Slab, c.Writer, r)
 	}
-	if slab != nil && slab.State == SlabState_SLAB_STATE_OPEN && slab.Writer == c.Writer {
+	if slab == nil || slab.Writer != c.Writer {
+		return
+	}
+	open := slab.State == SlabState_SLAB_STATE_OPEN
+	if open {
 		slab.WrittenLength = new(c.Length)
+	}
+	if open || slab.Final() && c.GrowthBytes != nil { // Repair may have closed it first.
+		slab.GrowthBytes = c.GrowthBytes
 		t.save(slab)
 	}
 }

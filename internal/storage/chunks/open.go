@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -23,10 +24,11 @@ type openSlab struct {
 	expectedBytes int64
 	// anchors are the stores that were chosen as not being emptied.
 	anchors []string
-	// The time at which it must be left, its length, chunks and the offsets of its primers belong to its SlabWriter.
+	// The time at which it must be left, its length, its chunks and their growth, and the offsets of its primers belong to its SlabWriter.
 	leaveAt time.Duration
 	length  int64
 	chunks  int
+	growth  int64
 	primers map[codec.PrimerHash]uint32
 	// users counts the slab writer, and the writes whose commit is not over.
 	users atomic.Int64
@@ -56,6 +58,9 @@ func (s *openSlab) reportLength() {
 	ctx, cancel := c.rt.WithTimeout(context.Background(), longestReport)
 	defer cancel()
 	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length, Record: s.record}
+	if s.record.Kind == catalog.SlabKind_SLAB_KIND_STAGING && c.meta.Roster().Allows(protocol.PrimedStaging) {
+		leave.GrowthBytes = new(s.growth) // For its stores, which forget that when they restart.
+	}
 	// If it never arrives, the reclaimer asks the stores.
 	for backoff := (task.Backoff{First: time.Second, Longest: 10 * time.Second}); ; {
 		_, err := c.meta.Do(ctx, entry.ShardOf(leave.Slab), &catalog.Command{Kind: &catalog.Command_LeaveSlab{LeaveSlab: leave}})

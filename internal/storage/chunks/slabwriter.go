@@ -144,6 +144,7 @@ func (w *SlabWriter) WriteRecords(ctx context.Context, records []*Record, pace P
 		w.enter(finished.slab)
 	}
 	now := c.rt.Elapsed()
+	w.current.growth += int64(growth(records))
 	for _, r := range records {
 		r.Payload, r.written[0], w.current.length = Payload{}, Written{&r.placed, w.current, now}, r.placed.End
 	}

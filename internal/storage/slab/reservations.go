@@ -53,6 +53,13 @@ func (e *Engine) RestoreReservation(id ID, growthBytes int64) {
 	})
 }
 
+// CorrectReservation replaces a restored reservation, once the copy's growth is known and it takes no more bytes.
+func (e *Engine) CorrectReservation(id ID, growthBytes int64) {
+	e.index.changeReservation(id, func(r *Reservation, held indexedCopy) {
+		r.StagedBytes, r.releasedBytes = held.storedBytes+growthBytes, 0 // What was released was a part of the former count.
+	})
+}
+
 func (i *index) reserve(id ID, bytes int64) {
 	i.changeReservation(id, func(r *Reservation, _ indexedCopy) { r.StagedBytes += bytes })
 }

@@ -38,6 +38,7 @@ type Inventory interface {
 	Scrub(ctx context.Context, timeline uint64, request *ShapeRequest, pace func(bytes int64)) error
 	Usage() Usage
 	RestoreReservation(id slab.ID, growthBytes int64)
+	CorrectReservation(id slab.ID, growthBytes int64)
 	Reservations() []slab.Reservation
 	ReleaseReservation(id slab.ID, bytes int64)
 	EndSearch(home uint32)
