@@ -13,7 +13,9 @@ import (
 func TestAReclaimSaysWhyASlabCannotBeRead(t *testing.T) {
 	t.Parallel()
 	const hurt, deleted = "default/hurt", "default/deleted"
-	for cause, test := range map[string]struct{ harm, mend func(*rig.Cluster, *catalog.Slab) }{
+	for cause, test := range map[string]struct {
+		harm, mend func(*rig.Cluster, *catalog.Slab)
+	}{
 		"lost in all copies": {
 			harm: func(c *rig.Cluster, slab *catalog.Slab) {
 				for i, store := range slab.Stores() {
