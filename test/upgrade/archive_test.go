@@ -127,9 +127,14 @@ func (a *archive) layout(key string) (layout testcluster.Layout) {
 // checkFiles reads every name. A version that has not been read yet gets its headers from this read.
 func (a *archive) checkFiles() {
 	a.t.Helper()
-	sizes := map[string]int{}
-	for key, want := range a.files {
-		got := a.get(key, "")
+	sizes, keys := map[string]int{}, slices.Collect(maps.Keys(a.files))
+	answers := make([]testcluster.Answer, len(keys))
+	testcluster.Concurrently(a.t, 4, len(keys), func(i int) (err error) {
+		answers[i], err = a.Gateway(0).Persist(a.t.Context(), "GET", target(keys[i]), nil)
+		return err
+	})
+	for i, key := range keys {
+		got, want := answers[i], a.files[key]
 		if want == nil {
 			got.WantError(a.t, http.StatusNotFound, "not_found")
 			continue
