@@ -56,3 +56,27 @@ With four turns, `test/api` and `test/s3` still failed under the race detector, 
 Its one leader is the suspect. They now have a turn of their own, which hides that and does not mend it.
 
 That run of four turns took 26 minutes with a warm build cache. The fifth turn adds three and a half.
+
+## From 44 minutes
+
+A day's new tests took the run from 28 minutes to 44, with 37,000 s of CPU. That leaves out the nodes that a test kills. So 15 minutes are out of reach of any schedule on 32 cores.
+The causes were found in gotestsum's times, as gaps between the ends of a package's tests.
+
+| cause | change | its gain |
+|---|---|---|
+| Five tests of `test/lifecycle` were serial with parallel subtests, so its other 110 tests began after 328 s under the detector, and after 227 s without | They are parallel. So are slow tests of `repair`, `catalog`, `flow` and others | Those waits. Not timed by itself |
+| Under the detector, the simulation's tests took turns, most with one seed: 1,849 s on one core | They share one bound on their worlds | 1,004 s with five worlds at once, at a load of 100. It found no race between kinds of worlds that had never met |
+| The detector wrote its record of the 3 GiB that a meta node reserves for huge pages | No such request under the detector | 420,000 page faults at each start became 49,000. A gateway's 220,000 became 22,000 |
+| Page faults took 18 to 46 % of the simulation's CPU | It asks for huge pages | Twelve seeds took 46 and 51 s of CPU, against 51 and 56, alternately on a busy machine |
+| Each command under the detector slept for a second before it ended | `atexit_sleep_ms=0` | Not timed. It gives up races that would only happen after a program's end |
+| Six old releases and the shippers were compiled beside real clusters | They are compiled first, beside the linter | Not timed |
+| The rolling upgrade under the detector took 767 s, one request after another, on a busy disk | The detector's many clusters have their folders in memory, and files are read four at a time | Two of its three rolls take 125 s on seven idle cores. At a load of 100 to 200 all of it still took 780 s, in memory |
+| Simulated clusters starved the real ones in `make test` | They follow those, and in CI have a low priority | |
+
+The five turns are now four. The four longest tests have a track of their own, beside two tracks of stages with many clusters. The cells run beside the two APIs and four other packages, where they had 25 beside them.
+Every test that runs in memory also runs on the disk, without the detector. **The new schedule had not run as a whole when this was written:** the machine was shared.
+
+*Not built:* a bound on the clusters of the whole machine, which would make any schedule safe. A package of serial tests would queue anew for each, behind those with a hundred parallel ones.
+*Wrong guess:* that idle clusters burn much. One takes 0.08 cores, and 0.3 under the detector. Parsing targets took 12 % of one simulated test and no longer allocates; the rest of that profile is flat.
+
+A failed stage used to print all its output, and one failure's 12 kB hid the next. Now only the end tells of failures, each with an equal share of 9 kB.
