@@ -1924,17 +1924,27 @@ A second model **accepted these,** by reading. Four of the client's fakes answer
 
 `test/faults` and `test/upgrade` took a staged extent for primed if its encoding was `zstd`, which `?layout` no longer says. They now ask whether it is stored shorter than it reads. A second model **accepted both,** by reading: the same extents count.
 
-Three tests of one day failed once other changes of that day had landed. None is a fault test, and no second model has read these changes.
+Three tests of one day failed once other changes of that day had landed. None is a fault test.
 
 - `TestEachWriteOfAShortBatchAddsToTheLoad` expected the longest pace at 120,000 writes a second, where the pace now falls again. It asks for that of 20,000, within 1 %.
 - The planted bug "a rename replaces a retained file" follows its line.
 - `TestNoRequestOfAnAdminGetsRoundARetention` gave a file in the trash a TTL of one second, and so failed if it took longer to restore it. That file now has an hour, and the test waits out the other TTLs.
+
+A second model has since checked them:
+
+- **The pace's was weaker, and is restored.** It still showed that each write counts, but no test was left for the longest pace, and none had been added for its fall. Both have cases now.
+- **The planted bug is accepted.** It switches off the same check. The change that moved its line also added a second check, which might have hidden it, so it was built: 15 of 18 seeds caught it.
+- **The retention's is accepted,** by reading. All attempts and their expected refusals are unchanged. The restored file no longer has a TTL that runs out in the first pass, but the second pass's rule gives it one.
+  The other files' TTLs have now surely run out, which is stricter.
 
 ## A shipper's forgotten keys
 
 `TestAShipperOutlastsItsIdempotencyKeys` failed twice on a busy machine, with a line stored once too often. Its network gave *every* attempt a new idempotency key, so any attempt that the client gave up and repeated was stored twice, which no cluster does.
 The likely reason for such an attempt was a fault of the client, and is mended: in a hiccup of the whole cluster it left a sound gateway, as another repeated its last verdict on `/readyz`. It now asks that one twice (`TestNoGatewayIsLeftForAHiccupOfTheWholeCluster`).
 The network now changes the keys once, at the outage. The cases and their expected contents are the same.
+
+A second model **accepted it,** by reading. No key from before the outage is known after it, which is all that the cases need. The old network also failed a repeat within the key's life, which the client may make.
+If the client's keys were ever in lower case, nothing would be forgotten, and the case "alone, landed" would fail rather than pass in vain.
 
 ## A stop beside clients that read nothing: awaits a second reader
 

@@ -193,3 +193,32 @@ A store is judged by its probe, as its other fsyncs differ with what it writes.
 With such disks on all stores, 31 requests of 589 got 429, and 29 of them were reads. A read waits until the panel has the changes that it sees, which took two fsyncs.
 One that queued behind the batches under way thus waited for 3 s, which a gateway took for a standing backlog, although six clients were reading. A queue of up to 16 that fits one batch now sheds nothing, and none of 558 requests fails.
 With the meta nodes' disks as slow, 19 of 593 failed before, and none now.
+
+## Verdicts that outlasted their measure
+
+`TestPromisesHoldInCells` once waited three minutes for health in vain: "meta-2's disk is slow". That node had been drained. A slow log is probed by repeating a replica's last record, and it had no replica left.
+A test in simulated time showed the same. So every verdict was read for what ends it when its subject is idle, drained or avoided:
+
+| verdict | what ends it |
+|---|---|
+| a meta node's slow disk | probes. **Without replicas nothing did;** it now forgets its times |
+| a store's slow disk | probes. **On a full or failed disk nothing did,** as no probe reached its fsync; it now forgets its times |
+| a slow witness | being told of a change. **In an idle cluster nothing did,** so one slow save cost it its seat 20 s later. It is now told of any entry, such as a lease's renewal, until it is prompt |
+| a leader's cooldown, stalls and crowding; a store that is shunned or avoided; a shard that refused | time, 32 minutes at most |
+| a standby slab | its age |
+| a follower's lag and log time | each answer to a heartbeat |
+| a gateway that cannot commit, or that a client has left | the next `/readyz`, which the client asks after each cooldown |
+
+The three in bold have tests that failed before. Letting all times lapse after a minute was rejected: an idle, quick disk is written only that often, and the slow ones are compared with it.
+
+## A pause of the disks was taken for an overload
+
+Under the race detector, a shard of `test/api` once answered "overloaded". Commits had just got eight places for each shard instead of three, so the first guess was that more work now queued at the leader.
+That was wrong, as far as three runs of the tests of that moment can show: with eight places no leader had a backlog of even a second.
+The failed run's own times show something else. For 3.2 s hardly any test ended, whatever its shard, so the whole cluster had stood still. Why is not known. Another test's cluster was just being removed from the same disk.
+
+A leader refused all commands once one had waited for 3 s, however few they were, although a gateway's queue spares a few. With three places, those were soon taken in a pause, and later commands stayed in the gateway.
+With eight, they reach the leader. In simulated time, with eight small writes in a pause of 4 s, it refused one after 3 s. With three places it refused only as the pause ended.
+
+A leader now refuses only if it is also behind with applying, or has more than one batch's bytes in hand. The tests of starved shards pass unchanged.
+A gateway's own queue still sheds after such a pause if more than 16 requests wait in it for one shard. And on two busy cores the same tests fail in many ways, as applying one short command then takes seconds.
