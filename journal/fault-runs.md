@@ -1886,7 +1886,7 @@ Of 29c494e8, once each, on 32 cores at a load of 250 to 900. The outside checks 
 | all witnesses lose power, and all meta folders go back by 2 ms to 1 s | Five runs held: the cluster stopped, and lost nothing on the right folders. A sixth **failed** by the checker's fault, whose copy of a folder was not durable |
 | meta nodes and stores change between 87df9c45 and this program, both ways, by kills and power cuts | Held for 15 faults at 259 appends a second. A first run at 1,200 overloaded the old gateways, and has **no verdict** |
 | the same with kills and pauses, against a model of overwrites, repacks and the trash | Held for 1,612 steps and 15 faults. At first it **failed,** as it does on 87df9c45 alone: the model put a file in the trash when an upload copied it onto itself |
-| a meta node is paused for 25 s, without power for 100 s, and cut off for 45 s | Held for 255,768 appends. Writes nearly stood still for 30 s after the power came back; the cause was not found. A first run ended before its faults |
+| a meta node is paused for 25 s, without power for 100 s, and cut off for 45 s | Held for 255,768 appends. Writes nearly stood still for 30 s after the power came back; the cause was not found, and it [did not come again](slow-machines.md#a-meta-node-comes-back-under-load). A first run ended before its faults |
 | one is paused for 170 s at 5,000 appends a second, beside a client that reads each of its appends | No stale read. The others reached 924 MB, but one took 876 MB without any fault. A run at 40,000 was overloaded before the pause |
 | `make test-memory` | Passed |
 | `test/upgrade`; the catalog under the race detector | **Stopped** after 23 minutes. The first had passed 25 tests and failed none, and the second has no verdict |

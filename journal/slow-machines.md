@@ -222,3 +222,20 @@ With eight, they reach the leader. In simulated time, with eight small writes in
 
 A leader now refuses only if it is also behind with applying, or has more than one batch's bytes in hand. The tests of starved shards pass unchanged.
 A gateway's own queue still sheds after such a pause if more than 16 requests wait in it for one shard. And on two busy cores the same tests fail in many ways, as applying one short command then takes seconds.
+
+## A meta node comes back under load
+
+Writes had once [nearly stood still for 30 s](fault-runs.md) after a meta node came back from 100 s without power, on an overloaded machine.
+`scripts/failover.sh KILL` with `AWAY=100` tried that with the leader of all 16 shards, on cores of its own, but with a disk that others used. A kill leaves the page cache, unlike a power cut. Once each:
+
+| cores, the driver's among them | appends a second | it caught up | answered after, s | caught up after, s | worst p99 of 10 s since, ms | failed |
+|--:|--:|---|--:|--:|--:|--:|
+| 7 | 10,000 | from the logs | 0.4 | 6.6 | 214 | 0 |
+| 14 | 20,000 | from the logs | 0.5 | 10.1 | 252 | 0 |
+| 7 | 20,000 | by 16 snapshots | 1.9 | 11.3 | 1,900 | 96,339, which is 16 % of the next 30 s |
+
+The standstill did not come again, and nothing was changed. The last run's cores were full before the node came back, with a median of 114 ms, and a third replica needs as much CPU again as the second.
+That run was ended before it had verified its files or said why its requests failed; the others had no wrong answer. So a return by snapshots with CPU to spare is untried.
+
+A restart after 2 s, at 20,000 single appends a second on 7 cores, three times: it answered after 1.0, 1.2 and 1.2 s, and **had caught up after 3.0, 3.6 and 2.5 s,** against an aim of 5 s.
+The longest pauses of a file in those runs were 548, 691 and 235 ms, the kill included.
