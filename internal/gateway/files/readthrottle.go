@@ -20,6 +20,8 @@ const (
 	// all if the read is of promptBytes or less, as when a log is tailed.
 	longestFirstWait = 150 * time.Millisecond
 	promptBytes      = 64 << 10
+	// A read of up to longestTailBytes that have not been repacked yet is held back only once.
+	longestTailBytes = 8 << 20
 )
 
 // readThrottle makes long reads yield to small writes. A few scans at full speed would

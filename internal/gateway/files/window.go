@@ -41,7 +41,7 @@ func (r *Reader) release(w window) {
 
 func (r *Reader) fetchAhead() error {
 	for len(r.windows) < windowsAhead && r.offset < r.Range.To {
-		f, first := r.fetcher, r.offset == r.Range.From
+		f := r.fetcher
 		length := r.reserve()
 		if length == 0 {
 			break
@@ -52,16 +52,27 @@ func (r *Reader) fetchAhead() error {
 		if err != nil {
 			return err
 		}
-		reserve := f.throttle.reserve
-		if first {
-			reserve = f.throttle.reserveFirst
-		}
-		wait := reserve(f.rt.Elapsed(), len(data))
+		wait := r.throttle(from, len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(f.rt, func() ([]byte, error) {
 			return data, f.judgeLoss(r.ctx, r.Info.File, Range{from, from + int64(len(data))}, f.fetch(r.ctx, parts, len(data), wait))
 		})})
 	}
 	return nil
+}
+
+// throttle returns how long a window must wait. A read of a log's newest records takes one turn for all of its windows.
+// It grows with the writes' latency, so it would otherwise pass for a scan just when those wait longest (journal/reads-in-an-overload.md).
+func (r *Reader) throttle(from int64, bytes int) time.Duration {
+	now, length, extents := r.fetcher.rt.Elapsed(), r.Range.To-r.Range.From, r.version.first.Extents
+	switch isTail := length <= longestTailBytes && len(extents) > 0 && extents[0].Chunk.Staged; {
+	case isTail && from == r.Range.From:
+		return r.fetcher.throttle.reserveFirst(now, int(length))
+	case isTail:
+		return 0
+	case from == r.Range.From:
+		return r.fetcher.throttle.reserveFirst(now, bytes)
+	}
+	return r.fetcher.throttle.reserve(now, bytes)
 }
 
 // fetch fills the parts of a window of so many bytes, after a wait.
