@@ -94,7 +94,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		n.always(func(ctx context.Context) { paceTimers(ctx, n.Runtime, n.slow) })
 	}
 	if c.Role == config.Gateway {
-		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime) })
+		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime, admission.Connections) })
 	}
 	allowed := cgroupAllowance(logger)
 	n.eachLimit(allowed.fit)

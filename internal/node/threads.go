@@ -27,6 +27,8 @@ const (
 	samplePause = task.Grain / 4
 	// calmSamples is over how many samples a load is measured that has not filled the threads. Each change stops the world.
 	calmSamples = 40
+	// So many further connections since the threads were last set show that a load is about to begin, or has been held up.
+	arrivingConnections = 100
 )
 
 // threadCount decides how many threads run Go code.
@@ -37,6 +39,13 @@ type threadCount struct {
 	// calm counts the samples since the threads were last set, and calmCores sums their cores.
 	calm      int
 	calmCores float64
+	// connections is how many are open, and fewestConnections the least since the threads were last set.
+	connections, fewestConnections int
+}
+
+// noteConnections precedes a sample.
+func (c *threadCount) noteConnections(open int) {
+	c.connections, c.fewestConnections = open, min(c.fewestConnections, open)
 }
 
 // sample takes in how many cores were used since the last sample, and returns the number of threads. Few
@@ -45,7 +54,7 @@ func (c *threadCount) sample(cores float64, crowded bool) int {
 	c.cores += (cores - c.cores) / 4
 	c.calm, c.calmCores = c.calm+1, c.calmCores+cores
 	switch {
-	case c.idle():
+	case c.idle(), c.connections-c.fewestConnections >= arrivingConnections:
 		c.threads = c.most
 	case crowded:
 		c.threads *= 2
@@ -56,7 +65,7 @@ func (c *threadCount) sample(cores float64, crowded bool) int {
 	default:
 		c.threads = max(int(math.Ceil(c.calmCores/calmSamples/busyShare)), fewestBusyThreads)
 	}
-	c.threads, c.calm, c.calmCores = min(c.threads, c.most), 0, 0
+	c.threads, c.calm, c.calmCores, c.fewestConnections = min(c.threads, c.most), 0, 0, c.connections
 	return c.threads
 }
 
@@ -71,7 +80,7 @@ func (c *threadCount) pause(rt task.Runtime) time.Duration {
 }
 
 // paceThreads has GOMAXPROCS follow the load.
-func paceThreads(ctx context.Context, rt task.Runtime) {
+func paceThreads(ctx context.Context, rt task.Runtime, connections func() int) {
 	// Unset by default: tuneRuntime says why, and when to set it (journal/idle-cost.md).
 	if os.Getenv("GOMAXPROCS") != "" {
 		return
@@ -79,6 +88,7 @@ func paceThreads(ctx context.Context, rt task.Runtime) {
 	count := threadCount{threads: runtime.GOMAXPROCS(0), most: runtime.GOMAXPROCS(0)}
 	for last := readEffort(rt); task.Sleep(ctx, rt, count.pause(rt)); {
 		next := readEffort(rt)
+		count.noteConnections(connections())
 		threads := count.sample(float64(next.cpu-last.cpu)/float64(next.at-last.at), 10*(next.longWaits-last.longWaits) > next.waits-last.waits)
 		runtime.GOMAXPROCS(threads) // It returns at once if that is no change.
 		last = next

@@ -33,3 +33,29 @@ func TestThreadsRiseAtOnceAndFallOnlyAfterACalmTime(t *testing.T) {
 		}
 	}
 }
+
+// Opening connections is a light load, and the heavy one follows it at once.
+func TestAllThreadsAreReadyWhileConnectionsArrive(t *testing.T) {
+	count, open := threadCount{threads: fewestBusyThreads, most: 10, cores: 0.5}, 0
+	for _, step := range []struct {
+		what                   string
+		samples, further, want int
+	}{
+		{"a trickle", 3 * calmSamples, 2, fewestBusyThreads},
+		{"a wave begins", 2, 50, 10},
+		{"it lasts", 3 * calmSamples, 50, 10},
+		{"it has just ended", calmSamples - 1, 0, 10},
+		{"no load has followed", 1, 0, fewestBusyThreads},
+		{"they close", calmSamples / 2, -50, fewestBusyThreads},
+		{"some come back", 2, 50, 10},
+	} {
+		for range step.samples {
+			open += step.further
+			count.noteConnections(open)
+			count.sample(0.5, false)
+		}
+		if count.threads != step.want {
+			t.Fatalf("%s: %d threads, want %d", step.what, count.threads, step.want)
+		}
+	}
+}
