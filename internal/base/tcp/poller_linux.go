@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"fernhill.example/quarry/internal/base/prefetch"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 // nap lies between two polls of a crowded Poller.
@@ -30,8 +31,13 @@ type Poller struct {
 	events [mostEvents]unix.EpollEvent
 	owners [mostEvents]*Inbox
 
-	mu sync.Mutex
-	// inboxes goes by descriptor, and is nil once the Poller is closed.
+	// life is held for reading while connections use epoll.
+	life   sync.RWMutex
+	closed bool
+
+	// A load that begins adds thousands of connections, and each poll needs mu. So it is not held across a system call.
+	mu task.BriefMutex
+	// inboxes goes by descriptor.
 	inboxes []*Inbox
 }
 
@@ -46,7 +52,7 @@ func StartPoller(crowded func() bool) (*Poller, error) {
 		return nil, errors.Join(err, unix.Close(epoll))
 	}
 	err = errors.Join(unix.SetNonblock(bell, true), unix.EpollCtl(bell, unix.EPOLL_CTL_ADD, epoll, &unix.EpollEvent{}))
-	p := &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), ""), inboxes: []*Inbox{}}
+	p := &Poller{epoll: epoll, bell: os.NewFile(uintptr(bell), "")}
 	raw, rawErr := p.bell.SyscallConn()
 	if err = errors.Join(err, rawErr, p.bell.SetReadDeadline(time.Time{})); err != nil { // The last fails unless Go's poller has taken it.
 		return nil, errors.Join(err, p.bell.Close(), unix.Close(epoll))
@@ -75,9 +81,9 @@ func (p *Poller) run(bell syscall.RawConn, crowded func() bool) {
 			polledAt = p.poll(polledAt)
 		}
 	}
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.inboxes = nil
+	p.life.Lock()
+	defer p.life.Unlock()
+	p.closed = true
 	_ = unix.Close(p.epoll)
 }
 
@@ -113,25 +119,32 @@ func (p *Poller) ownersOf(events []unix.EpollEvent) []*Inbox {
 }
 
 func (p *Poller) add(descriptor int, in *Inbox) error {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if p.inboxes == nil {
+	p.life.RLock()
+	defer p.life.RUnlock()
+	if p.closed {
 		return os.ErrClosed
 	}
+	p.setOwner(descriptor, in) // An event may come at once.
 	wanted := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLRDHUP | unix.EPOLLPRI | unix.EPOLLET, Fd: int32(descriptor)}
 	err := unix.EpollCtl(p.epoll, unix.EPOLL_CTL_ADD, descriptor, &wanted)
-	if err == nil {
-		p.inboxes = append(p.inboxes, make([]*Inbox, max(descriptor+1-len(p.inboxes), 0))...)
-		p.inboxes[descriptor] = in
+	if err != nil {
+		p.setOwner(descriptor, nil)
 	}
 	return err
 }
 
 func (p *Poller) remove(descriptor int) {
+	p.life.RLock()
+	defer p.life.RUnlock()
+	if !p.closed {
+		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, descriptor, nil) // It was added, so this cannot fail.
+	}
+	p.setOwner(descriptor, nil)
+}
+
+func (p *Poller) setOwner(descriptor int, in *Inbox) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.inboxes != nil {
-		_ = unix.EpollCtl(p.epoll, unix.EPOLL_CTL_DEL, descriptor, nil) // It was added, so this cannot fail.
-		p.inboxes[descriptor] = nil
-	}
+	p.inboxes = append(p.inboxes, make([]*Inbox, max(descriptor+1-len(p.inboxes), 0))...)
+	p.inboxes[descriptor] = in
 }
