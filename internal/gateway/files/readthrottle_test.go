@@ -3,6 +3,10 @@ package files
 import (
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 func TestLongReadsYieldToSmallWritesButAreNotStarved(t *testing.T) {
@@ -50,5 +54,38 @@ func TestManyShortReadsYieldToSmallWritesButNotToLongReads(t *testing.T) {
 	}
 	if got, want := r.reserve(time.Minute, windowBytes), 600*gap-windowCredit; got != want {
 		t.Errorf("a long read waits %v, not %v", got, want)
+	}
+}
+
+type stoppedClock struct{ task.Runtime }
+
+func (stoppedClock) Elapsed() time.Duration { return time.Minute }
+
+func TestAReadOfALogsNewestRecordsYieldsOnlyOnce(t *testing.T) {
+	const gap = 2 * time.Millisecond
+	for name, c := range map[string]struct {
+		staged  bool
+		windows int64
+		later   time.Duration
+	}{
+		"a tail":              {true, longestTailBytes / windowBytes, 0},
+		"too long for a tail": {true, longestTailBytes/windowBytes + 1, longestWindowWait},
+		"a repacked file":     {false, 2, longestWindowWait},
+	} {
+		f := &fetcher{rt: stoppedClock{}, throttle: new(readThrottle)}
+		f.throttle.noteWrites(time.Minute-time.Second, 40_000)
+		f.throttle.later.Reserve(time.Minute, time.Hour)
+		layout := &catalog.Answer{Extents: []*entry.Extent{{Chunk: &entry.Chunk{Staged: c.staged}}}}
+		r := Reader{Range: Range{windowBytes, (1 + c.windows) * windowBytes}, fetcher: f, version: &version{first: layout}}
+		if first, later := r.throttle(windowBytes, windowBytes), r.throttle(2*windowBytes, windowBytes); first != 0 || later != c.later {
+			t.Errorf("%s: its windows wait %v and %v", name, first, later)
+		}
+		counted := gap
+		if c.later == 0 {
+			counted *= time.Duration(c.windows)
+		}
+		if got := f.throttle.reserveFirst(time.Minute, windowBytes); got != counted-windowCredit {
+			t.Errorf("%s: the next read waits %v", name, got)
+		}
 	}
 }
