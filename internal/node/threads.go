@@ -62,8 +62,8 @@ func (c *threadCount) sample(cores float64, crowded bool) int {
 		c.threads += (c.threads + 1) / 2
 	case c.calm < calmSamples:
 		return c.threads
-	default:
-		c.threads = max(int(math.Ceil(c.calmCores/calmSamples/busyShare)), fewestBusyThreads)
+	default: // The mean alone would take threads from a load that has just begun.
+		c.threads = max(int(math.Ceil(max(c.calmCores/calmSamples/busyShare, c.cores/fullShare))), fewestBusyThreads)
 	}
 	c.threads, c.calm, c.calmCores, c.fewestConnections = min(c.threads, c.most), 0, 0, c.connections
 	return c.threads

@@ -23,6 +23,8 @@ func TestThreadsRiseAtOnceAndFallOnlyAfterACalmTime(t *testing.T) {
 		{"the same goes on", 3 * calmSamples, 2.9, false, 5},
 		{"light once more", calmSamples, 0.5, false, fewestBusyThreads},
 		{"at rest again", calmSamples / 2, 0, false, 10},
+		{"a light load for most of the time", calmSamples * 3 / 4, 0.5, false, 10},
+		{"a heavy one for the rest", calmSamples / 4, 6, false, 7},
 	} {
 		threads := 0
 		for range step.samples {
