@@ -73,7 +73,8 @@ The causes were found in gotestsum's times, as gaps between the ends of a packag
 | The rolling upgrade under the detector took 767 s, one request after another, on a busy disk | The detector's many clusters have their folders in memory, and files are read four at a time | Two of its three rolls take 125 s on seven idle cores. At a load of 100 to 200 all of it still took 780 s, in memory |
 | Simulated clusters starved the real ones in `make test` | They follow those, and in CI have a low priority | |
 
-The five turns are now four. The four longest tests have a track of their own, beside two tracks of stages with many clusters. The cells run beside the two APIs and four other packages, where they had 25 beside them.
+The five turns are now four. The four longest tests have a track of their own, beside two tracks of stages with many clusters. The cells run beside four other packages, where they had 25.
+The two APIs share that turn, but have 14 cores to themselves: under the detector `test/api` failed eight tests at a load of 100, nearly all for overload, and none of 209 on 14 idle cores.
 Every test that runs in memory also runs on the disk, without the detector. **The new schedule had not run as a whole when this was written:** the machine was shared.
 
 *Not built:* a bound on the clusters of the whole machine, which would make any schedule safe. A package of serial tests would queue anew for each, behind those with a hundred parallel ones.
