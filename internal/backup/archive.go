@@ -2,9 +2,9 @@
 // docs/backup.md describes the format, which every later release must read.
 //
 //	archive.go   opens a backup, and seals and unseals its bytes
-//	index.go     the lines of an index, and its two copies
+//	index.go     the lines of an index, and its two copies; read_index.go reads them
 //	history.go   which indexes there are, and how they follow each other
-//	state.go     the files that a chain of indexes adds up to
+//	state.go     the files that a chain of indexes adds up to, with names.go; spill.go keeps them out of the memory
 //	round.go     brings a backup up to date, through resume.go, changes.go, fetch.go, packer.go and chain.go
 //	point.go     the files of one point, with blocks.go and gather.go for their bytes
 //	verify.go, prune.go, reserve.go
@@ -14,6 +14,7 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/sha256"
@@ -106,11 +107,13 @@ type Archive struct {
 	store store.Store
 	key   *Key
 	now   func() time.Time
+	// tableBytes is less than the constant only in tests.
+	tableBytes int
 }
 
 // Open opens a backup that exists. The key is nil unless it is encrypted.
 func Open(ctx context.Context, s store.Store, key *Key) (*Archive, error) {
-	a := &Archive{store: occupied{s}, key: key, now: time.Now}
+	a := &Archive{store: occupied{s}, key: key, now: time.Now, tableBytes: tableBytes}
 	text, err := s.Get(ctx, LabelName, 0, store.Whole)
 	if err != nil && !isDamage(err) {
 		return nil, err
@@ -148,7 +151,9 @@ func OpenOrCreate(ctx context.Context, s store.Store, key *Key) (*Archive, error
 		return a, err
 	}
 	if err == nil { // The key must fit what is there.
-		if _, err := a.Point(ctx, time.Time{}); err != nil && !errors.Is(err, ErrNoPoint) {
+		if point, err := a.Point(ctx, time.Time{}); err == nil {
+			point.Close()
+		} else if !errors.Is(err, ErrNoPoint) {
 			return nil, err
 		}
 	}
@@ -195,9 +200,30 @@ func checksum(content []byte) string {
 
 // Neither can fail with these options.
 var (
-	compressor, _   = zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockBytes))
+	compressor, _   = newCompressor(nil, 0)
 	decompressor, _ = zstd.NewReader(nil, zstd.WithDecoderConcurrency(0), zstd.WithDecodeAllCapLimit(true))
 )
+
+func newCompressor(to io.Writer, concurrency int) (*zstd.Encoder, error) {
+	return zstd.NewWriter(to, zstd.WithEncoderLevel(zstd.SpeedFastest), zstd.WithWindowSize(blockBytes), zstd.WithEncoderConcurrency(concurrency))
+}
+
+// sealStream is seal for bytes that need not fit into memory.
+func (a *Archive) sealStream(to io.Writer, write func(plain io.Writer) error) (err error) {
+	if a.key != nil {
+		var encrypting io.WriteCloser
+		if encrypting, err = age.Encrypt(to, a.key.recipient); err != nil {
+			return err
+		}
+		defer func() { err = cmp.Or(err, encrypting.Close()) }()
+		to = encrypting
+	}
+	compressing, err := newCompressor(to, 1)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(write(compressing), compressing.Close())
+}
 
 // seal appends what `zstd | age` would make of some bytes.
 func (a *Archive) seal(to, plain []byte) ([]byte, error) {

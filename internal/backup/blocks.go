@@ -37,14 +37,15 @@ func (a *Archive) readBlock(ctx context.Context, b *block) ([]byte, error) {
 
 // blockCache reads a block or a window once for all who need it at about the same time.
 type blockCache struct {
-	read            func(*block) ([]byte, error)
-	gathering       *gathering
-	blocks, windows *lru.Cache[*block, func() loaded]
+	read    func(*block) ([]byte, error)
+	blocks  *lru.Cache[int64, func() loaded]
+	windows *lru.Cache[*block, func() loaded]
 }
 
-func newBlockCache(g *gathering, read func(*block) ([]byte, error)) *blockCache {
-	c := &blockCache{read: read, gathering: g}
-	c.blocks, _ = lru.New[*block, func() loaded](cachedBlocks) // It fails only for no size.
+// newBlockCache is for the blocks of one state.
+func newBlockCache(read func(*block) ([]byte, error)) *blockCache {
+	c := &blockCache{read: read}
+	c.blocks, _ = lru.New[int64, func() loaded](cachedBlocks) // It fails only for no size.
 	c.windows, _ = lru.New[*block, func() loaded](cachedWindows)
 	return c
 }
@@ -54,12 +55,12 @@ func (c *blockCache) bytesOf(x extent) ([]byte, error) {
 	switch {
 	case x.block == nil:
 		return nil, nil
-	case c.gathering.parts[x.block] != nil:
-		return cached(c.windows, x.block, func() loaded { return c.gathering.load(x.block, c.read) }).slice(x)
+	case x.block.parts != nil:
+		return cached(c.windows, x.block, func() loaded { return loadWindow(x.block, c.read) }).slice(x)
 	case x.length == x.block.Size:
 		return c.read(x.block)
 	}
-	return cached(c.blocks, x.block, func() loaded {
+	return cached(c.blocks, x.block.number, func() loaded {
 		plain, err := c.read(x.block)
 		if err != nil {
 			return loaded{err: err}
@@ -68,7 +69,7 @@ func (c *blockCache) bytesOf(x extent) ([]byte, error) {
 	}).slice(x)
 }
 
-func cached(recent *lru.Cache[*block, func() loaded], b *block, load func() loaded) loaded {
+func cached[Key comparable](recent *lru.Cache[Key, func() loaded], b Key, load func() loaded) loaded {
 	once, found := recent.Get(b)
 	if !found {
 		once = sync.OnceValue(load)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,7 @@ const borrowedRewrite = 1<<53 - 1
 func (r *round) carryUnread(ctx context.Context, unread []*client.Exported) error {
 	c := r.chain
 	isSettled := func(now *client.Exported) bool {
-		return c.sought[now.FileID] || c.state.files[now.FileID].names() != nil
+		return c.sought[now.FileID] || c.state.file(now.FileID).names() != nil
 	}
 	lacking := slices.DeleteFunc(slices.Clone(unread), isSettled)
 	if len(lacking) == 0 {
@@ -66,15 +67,16 @@ func (r *round) findLastGood(ctx context.Context, h *history, point id, lacking 
 			owners[name] = now.FileID
 		}
 	}
-	earlier := newState()
+	earlier := r.Archive.newState()
+	defer earlier.close()
 	choose := func(id uint64, f *file) {
-		found[id], r.chain.carriedShown[id] = f, slices.ContainsFunc(f.Description.Names, restore.PublicIn(earlier.Buckets).Shows)
+		found[id], r.chain.carriedShown[id] = earlier.whole(f), slices.ContainsFunc(f.Description.Names, restore.PublicIn(earlier.Buckets).Shows)
 	}
 	earlier.departing = func(id uint64, f *file) {
 		if earlier.Protocol < r.chain.state.Protocol { // Its description lacks what is new.
 			f.Stamp = 0
 		}
-		if f.names() == nil || earlier.Cluster != r.chain.state.Cluster || r.chain.state.files[id].names() != nil {
+		if f.names() == nil || earlier.Cluster != r.chain.state.Cluster || r.chain.state.file(id).names() != nil {
 			return
 		} else if _, isLacking := found[id]; isLacking {
 			choose(id, f)
@@ -89,10 +91,10 @@ func (r *round) findLastGood(ctx context.Context, h *history, point id, lacking 
 		}
 	}
 	err := r.Archive.replay(ctx, h, point, earlier)
-	for id, f := range earlier.files {
-		earlier.departing(id, f)
+	for key, f := range earlier.files.All() {
+		earlier.departing(fileIn(key), f)
 	}
-	return found, err
+	return found, cmp.Or(err, earlier.space.Err())
 }
 
 // carry copies the bytes, because a prune relies on a new index naming only new packs.
@@ -100,8 +102,8 @@ func (r *round) carry(ctx context.Context, files map[uint64]*file) error {
 	group, uploading := errgroup.WithContext(ctx)
 	group.SetLimit(packsAtOnce)
 	p := packer{uploads: &uploads{chain: r.chain, group: group, ctx: uploading}}
-	blocks := newBlockCache(newGathering(windowBytes), func(b *block) ([]byte, error) { return r.Archive.readBlock(ctx, b) })
-	for _, id := range slices.SortedFunc(maps.Keys(files), censusOrder) {
+	blocks := newBlockCache(func(b *block) ([]byte, error) { return r.Archive.readBlock(ctx, b) })
+	for _, id := range slices.SortedFunc(maps.Keys(files), func(a, b uint64) int { return cmp.Compare(fileKey(a), fileKey(b)) }) {
 		f := files[id]
 		if f == nil {
 			continue

@@ -13,7 +13,7 @@ const (
 	// A round saves its progress after a twentieth of its time so far, within these bounds.
 	leastStep, longestStep = time.Second, time.Minute
 	// longestIndexBytes bounds the text of a step's lines.
-	longestIndexBytes = 64 << 20
+	longestIndexBytes = 16 << 20
 )
 
 // errStartOver means that a prune may have taken something that the chain needs.
@@ -51,7 +51,7 @@ type chain struct {
 
 // beginChain needs no earlier index.
 func (a *Archive) beginChain(h *history) *chain {
-	c := &chain{archive: a, state: newState(), mark: h.prunedBefore, sought: map[uint64]bool{}, carriedShown: map[uint64]bool{}}
+	c := &chain{archive: a, state: a.newState(), mark: h.prunedBefore, sought: map[uint64]bool{}, carriedShown: map[uint64]bool{}}
 	c.state.brief = true
 	c.notice(h)
 	return c
@@ -65,9 +65,11 @@ func (c *chain) add(ctx context.Context, lines ...line) error {
 		if b := lines[i].Block; b != nil {
 			c.oldestPack, c.sent = min(cmp.Or(c.oldestPack, b.Pack), b.Pack), c.sent+b.Length
 		}
-		c.state.apply(&lines[i], nil)
+		c.state.apply(&lines[i])
 	}
-	if err := c.pending.add(lines...); err != nil {
+	if err := c.state.space.Err(); err != nil {
+		return err
+	} else if err := c.pending.add(lines...); err != nil {
 		return errors.Join(err, errStartOver)
 	}
 	now := c.archive.now()
@@ -91,7 +93,7 @@ func (c *chain) save(ctx context.Context, kind kind, h header) error {
 		return err
 	}
 	h.Protocol = c.state.Protocol
-	sent, err := c.archive.writeIndex(ctx, name, h, &c.pending)
+	sent, err := c.archive.writeIndex(ctx, name, h, c.pending.writeTo)
 	if c.sent += sent; err == nil {
 		err = c.check(ctx, name)
 	}
@@ -112,8 +114,11 @@ func (c *chain) save(ctx context.Context, kind kind, h header) error {
 }
 
 // check makes sure that an index is there, and that no prune so far takes what it or the pending lines need. Any later prune sees it.
+// It also makes sure that the state has given only right answers.
 func (c *chain) check(ctx context.Context, name indexName) error {
-	if c.oldestPack != "" && c.archive.now().Sub(c.oldestPack.time()) > orphanAge/2 {
+	if err := c.state.space.Err(); err != nil {
+		return err
+	} else if c.oldestPack != "" && c.archive.now().Sub(c.oldestPack.time()) > orphanAge/2 {
 		return errOldPacks
 	} else if name.id == "" {
 		return nil
@@ -139,7 +144,7 @@ func (c *chain) check(ctx context.Context, name indexName) error {
 func (c *chain) has(file, rewrite uint64) int64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if content := c.state.files[file].contentOf(rewrite); content != nil {
+	if content := c.state.file(file).contentOf(rewrite); content != nil {
 		return content.size
 	}
 	return 0
@@ -149,6 +154,6 @@ func (c *chain) has(file, rewrite uint64) int64 {
 func (c *chain) describes(file, stamp uint64) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	f := c.state.files[file]
+	f := c.state.file(file)
 	return f != nil && f.Description != nil && f.Stamp == stamp
 }

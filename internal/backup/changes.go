@@ -1,16 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup/scratch"
 )
 
 // changes finds what a backup lacks.
 type changes interface {
-	// files returns the files that differ from those of the state, and those that are gone.
-	files(ctx context.Context, s *state) (changed []client.Counted, gone []uint64, err error)
+	// files finds the files that differ from those of the state, and those that are gone.
+	files(ctx context.Context, s *state, found differences) error
 	// names visits at least those names that may have gone to another file since files began, with their files or anyFile.
 	names(ctx context.Context, visit func(name string, file uint64)) error
 }
@@ -18,9 +20,27 @@ type changes interface {
 // anyFile stands for a file that is not known.
 const anyFile = 0
 
-func (s *state) differsFrom(c client.Counted) bool {
-	f := s.files[c.FileID]
-	return f.names() == nil || f.rewrite != c.RewriteVersion || f.Size != c.Size || f.Stamp != c.Stamp || !f.Modified.Equal(c.Modified)
+// differences has files by their [fileKey].
+type differences struct {
+	changed *scratch.Table[want]
+	gone    *scratch.Set
+}
+
+func (d differences) clear() {
+	d.changed.Clear()
+	d.gone.Clear()
+}
+
+// compare takes what the state has of a file, which may be nil, and what the cluster has.
+func (d differences) compare(f *file, c client.Counted) {
+	if f.names() != nil && f.rewrite == c.RewriteVersion && f.Size == c.Size && f.Stamp == c.Stamp && f.Modified.Equal(c.Modified) {
+		return
+	}
+	has := client.Content{FileID: c.FileID, RewriteVersion: c.RewriteVersion}
+	if content := f.contentOf(c.RewriteVersion); content != nil {
+		has.Size = content.size
+	}
+	d.changed.Put(fileKey(c.FileID), want{client.Wanted{Content: has, Earlier: f.earlier()}, max(c.Size-has.Size, 0)})
 }
 
 // scan takes a census, and lists all buckets. An unchanged file costs a line in each, and no request.
@@ -33,30 +53,28 @@ type scan struct {
 	taken *bool
 }
 
-func (sc scan) files(ctx context.Context, s *state) (changed []client.Counted, gone []uint64, _ error) {
+func (sc scan) files(ctx context.Context, s *state, found differences) error {
 	*sc.taken = true
-	counted := make(map[uint64]struct{}, len(s.files))
-	for page := (client.CensusPage{}); ; {
+	counted := s.newSet()
+	defer counted.Clear()
+	for page, more := (client.CensusPage{}), true; more; more = page.Next != "" {
 		var err error
-		if page, err = sc.client.Census(ctx, page.Next); err != nil {
-			return nil, nil, err
+		if page, err = sc.client.Census(ctx, page.Next); cmp.Or(err, s.space.Err()) != nil {
+			return cmp.Or(err, s.space.Err())
 		}
 		for _, c := range page.Files {
-			counted[c.FileID] = struct{}{}
-			if s.differsFrom(c) {
-				changed = append(changed, c)
+			f := s.file(c.FileID)
+			if found.compare(f, c); f != nil {
+				counted.Add(fileKey(c.FileID))
 			}
 		}
-		if page.Next == "" {
-			break
+	}
+	for key := range s.files.All() {
+		if !counted.Has(key) {
+			found.gone.Add(key)
 		}
 	}
-	for id := range s.files {
-		if _, there := counted[id]; !there {
-			gone = append(gone, id)
-		}
-	}
-	return changed, gone, nil
+	return nil
 }
 
 func (sc scan) names(ctx context.Context, visit func(name string, file uint64)) error {

@@ -23,7 +23,7 @@ func (s *Selection) PrepareFor(target client.Identity) error {
 	}
 	s.SlidRules = restore.SlideRules(s.Buckets, s.point.state.Protocol, target.Version)
 	restore.CarryPipelines(s.Buckets, s.point.state.Protocol, target.Version)
-	return nil
+	return s.point.Err()
 }
 
 func (s *Selection) describe(f *file) client.Description {
@@ -49,7 +49,7 @@ func (s *Selection) addDecidingBuckets(rules *entry.RuleSet) {
 			longestTrash = settings
 		}
 	}
-	for _, f := range s.files {
+	for f := range s.files() {
 		d := s.describe(f.file)
 		if d.TrashAs == entry.UnknownName {
 			d.TrashAs = longestTrash.GetBucket() + "/"

@@ -1,10 +1,7 @@
 package backup
 
 import (
-	"cmp"
 	"context"
-	"maps"
-	"slices"
 
 	"fernhill.example/quarry/client"
 )
@@ -15,28 +12,25 @@ type feed struct {
 	from, to string
 }
 
-func (f feed) files(ctx context.Context, s *state) (changed []client.Counted, gone []uint64, _ error) {
-	differing, left := map[uint64]client.Counted{}, map[uint64]bool{}
-	for page := (client.ChangesPage{Next: f.from}); page.Next != ""; {
+func (f feed) files(ctx context.Context, s *state, found differences) error {
+	for page := (client.ChangesPage{Next: f.from}); page.Next != "" && s.space.Err() == nil; {
 		var err error
 		if page, err = f.client.Changes(ctx, page.Next, f.to); err != nil {
-			return nil, nil, err
+			return err
 		} else if page.Stale {
-			return f.scan.files(ctx, s)
+			found.clear()
+			return f.scan.files(ctx, s, found)
 		}
 		for _, c := range page.Files {
-			if s.differsFrom(c) {
-				differing[c.FileID] = c
-			}
+			found.compare(s.file(c.FileID), c)
 		}
 		for _, file := range page.Gone {
-			if delete(differing, file.FileID); s.files[file.FileID] != nil {
-				left[file.FileID] = true
+			if found.changed.Delete(fileKey(file.FileID)); s.file(file.FileID) != nil {
+				found.gone.Add(fileKey(file.FileID))
 			}
 		}
 	}
-	byID := func(a, b client.Counted) int { return cmp.Compare(a.FileID, b.FileID) }
-	return slices.SortedFunc(maps.Values(differing), byID), slices.Sorted(maps.Keys(left)), nil
+	return s.space.Err()
 }
 
 // names begins at the earlier cursor, as the shards did not give their cursors at one moment: one may have given a name up before its

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup/scratch"
 )
 
 const (
@@ -30,8 +32,9 @@ type want struct {
 	lacking int64
 }
 
-// fetch stores the current versions of some files, by so many exports at once. No file may be wanted from two of those.
-func (r *round) fetch(ctx context.Context, wants []want, exports int) error {
+// fetch stores the current versions of some files, by so many exports at once. No file may be wanted from two of those. It empties the table.
+func (r *round) fetch(ctx context.Context, wants *scratch.Table[want], exports int) error {
+	defer wants.Clear()
 	group, uploading := errgroup.WithContext(ctx)
 	group.SetLimit(packsAtOnce)
 	u := &uploads{chain: r.chain, group: group, ctx: uploading}
@@ -49,14 +52,13 @@ func (r *round) fetch(ctx context.Context, wants []want, exports int) error {
 			return nil
 		})
 	}
-	for len(wants) > 0 && fetching.Err() == nil {
-		var batch []client.Wanted
-		for bytes := int64(0); len(wants) > 0 && len(batch) < exportFiles && (bytes == 0 || bytes+wants[0].lacking <= exportBytes); wants = wants[1:] {
-			batch, bytes = append(batch, wants[0].Wanted), bytes+wants[0].lacking
-		}
+	for batch := range inExports(wants) {
 		select {
 		case batches <- batch:
 		case <-fetching.Done():
+		}
+		if fetching.Err() != nil {
+			break
 		}
 	}
 	close(batches)
@@ -68,6 +70,25 @@ func (r *round) fetch(ctx context.Context, wants []want, exports int) error {
 		return fetchErr
 	}
 	return context.Cause(ctx)
+}
+
+func inExports(wants *scratch.Table[want]) iter.Seq[[]client.Wanted] {
+	return func(yield func([]client.Wanted) bool) {
+		var batch []client.Wanted
+		var bytes int64
+		for _, w := range wants.All() {
+			if len(batch) == exportFiles || bytes > 0 && bytes+w.lacking > exportBytes {
+				if !yield(batch) {
+					return
+				}
+				batch, bytes = nil, 0
+			}
+			batch, bytes = append(batch, w.Wanted), bytes+w.lacking
+		}
+		if len(batch) > 0 {
+			yield(batch)
+		}
+	}
 }
 
 // fetcher takes files from exports, one after another.
@@ -193,7 +214,7 @@ func (f *fetcher) refused(wanted *client.Wanted, refusal *client.Error) error {
 	case !errors.Is(refusal, client.ErrNotFound) && !errors.Is(refusal, client.ErrNoSuchBucket):
 		return fmt.Errorf("read file %s: %w", nameOrID(*wanted), refusal)
 	case wanted.Name != "":
-		f.round.noteFree(wanted.Name)
+		f.round.free.Add(wanted.Name)
 	default:
 		f.lines = append(f.lines, line{File: wanted.FileID, Gone: true})
 	}

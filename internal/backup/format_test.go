@@ -34,8 +34,8 @@ func TestFormat1Opens(t *testing.T) {
 		p, err := a.Point(t.Context(), finished)
 		must(t, err)
 		found, selection := map[string]string{}, p.Select("")
-		for _, f := range selection.files {
-			content, err := io.ReadAll(f.open(newBlockCache(selection.gathering, func(b *block) ([]byte, error) { return a.readBlock(t.Context(), b) })))
+		for f := range selection.readable() {
+			content, err := io.ReadAll(f.open(newBlockCache(func(b *block) ([]byte, error) { return a.readBlock(t.Context(), b) })))
 			must(t, err)
 			found[f.names[0]], descriptions[f.names[0]] = string(content), *f.Description
 		}

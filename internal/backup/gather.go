@@ -13,6 +13,8 @@ import (
 const (
 	windowBytes   = 256 << 20
 	cachedWindows = 8
+	// windowParts bounds the memory of a window's extents, and of the files that wait for it to be full.
+	windowParts = 1 << 20
 	// fewPieces is how many pieces of a file the cache of blocks can serve.
 	fewPieces = 16
 	// longestGathered keeps a file's read-ahead within two windows.
@@ -22,13 +24,8 @@ const (
 // gathering rewrites files' extents to lie in windows.
 type gathering struct {
 	windowBytes int64
-	// parts has the parts of each window, whose offsets are their places in it.
-	parts map[*block][]extent
-	last  *block
-}
-
-func newGathering(windowBytes int64) *gathering {
-	return &gathering{windowBytes: windowBytes, parts: map[*block][]extent{}}
+	// last is the window that may still grow, and so must not be read. The offsets of its parts are their places in it.
+	last *block
 }
 
 func (g *gathering) gather(extents []extent) (gathered []extent) {
@@ -40,11 +37,11 @@ func (g *gathering) gather(extents []extent) (gathered []extent) {
 			gathered = append(gathered, x)
 			continue
 		}
-		if g.last == nil || g.last.Size+x.length > g.windowBytes {
+		if g.last == nil || g.last.Size+x.length > g.windowBytes || len(g.last.parts) == windowParts {
 			g.last = new(block)
 		}
 		window := g.last
-		g.parts[window] = append(g.parts[window], extent{window.Size, x.length, x.skip, x.block})
+		window.parts = append(window.parts, extent{window.Size, x.length, x.skip, x.block})
 		if n := len(gathered); n > 0 && gathered[n-1].block == window && gathered[n-1].length < longestGathered {
 			gathered[n-1].length += x.length
 		} else {
@@ -78,11 +75,11 @@ func (l loaded) slice(x extent) ([]byte, error) {
 	return l.bytes[x.skip:][:x.length], nil
 }
 
-func (g *gathering) load(window *block, read func(*block) ([]byte, error)) loaded {
-	byBlock := map[*block][]extent{}
+func loadWindow(window *block, read func(*block) ([]byte, error)) loaded {
+	byBlock := map[int64][]extent{}
 	var blocks []*block
-	for _, part := range g.parts[window] {
-		if byBlock[part.block] = append(byBlock[part.block], part); len(byBlock[part.block]) == 1 {
+	for _, part := range window.parts {
+		if byBlock[part.block.number] = append(byBlock[part.block.number], part); len(byBlock[part.block.number]) == 1 {
 			blocks = append(blocks, part.block)
 		}
 	}
@@ -90,7 +87,7 @@ func (g *gathering) load(window *block, read func(*block) ([]byte, error)) loade
 	var mu sync.Mutex
 	_ = eachAtOnce(blocks, func(b *block) error {
 		plain, err := read(b)
-		for _, part := range byBlock[b] {
+		for _, part := range byBlock[b.number] {
 			if err == nil {
 				copy(l.bytes[part.offset:], plain[part.skip:][:part.length])
 				continue

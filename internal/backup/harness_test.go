@@ -40,6 +40,14 @@ func (m *memoryStore) Put(_ context.Context, name string, content []byte) error 
 	return nil
 }
 
+func (m *memoryStore) PutFrom(ctx context.Context, name string, content *io.SectionReader) error {
+	all, err := io.ReadAll(content)
+	if err != nil {
+		return err
+	}
+	return m.Put(ctx, name, all)
+}
+
 func (m *memoryStore) Get(_ context.Context, name string, offset, length int64) ([]byte, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -114,16 +122,17 @@ func (s *interrupted) Delete(ctx context.Context, name string) error {
 
 // world is a store with a clock that moves on with each look, and the files of each point that a backup has confirmed.
 type world struct {
-	t         testing.TB
-	store     *memoryStore
-	key       *Key
-	mu        sync.Mutex
-	clock     time.Time
-	confirmed map[id]map[string]string
+	t          testing.TB
+	store      *memoryStore
+	key        *Key
+	mu         sync.Mutex
+	clock      time.Time
+	confirmed  map[id]map[string]string
+	tableBytes int
 }
 
 func newWorld(t testing.TB) *world {
-	return &world{t: t, store: &memoryStore{objects: map[string][]byte{}}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), confirmed: map[id]map[string]string{}}
+	return &world{t: t, store: &memoryStore{objects: map[string][]byte{}}, clock: time.Date(2027, 1, 1, 0, 0, 0, 0, time.UTC), confirmed: map[id]map[string]string{}, tableBytes: tableBytes}
 }
 
 func (w *world) now() time.Time {
@@ -134,7 +143,7 @@ func (w *world) now() time.Time {
 }
 
 func (w *world) archive(s store.Store) *Archive {
-	return &Archive{ID: "test", store: s, key: w.key, now: w.now}
+	return &Archive{ID: "test", store: s, key: w.key, now: w.now, tableBytes: w.tableBytes}
 }
 
 // resume starts a backup, which goes on from what there is now.
@@ -152,7 +161,10 @@ func (w *world) resume() *chain {
 // round makes a point with these files, each in a pack of its own. A name's last letter is its file's id, and content only grows.
 func (w *world) round(c *chain, files map[string]string) error {
 	group, ctx := errgroup.WithContext(w.t.Context())
-	p, gone := packer{uploads: &uploads{c, group, ctx}}, maps.Clone(c.state.files)
+	p, gone := packer{uploads: &uploads{c, group, ctx}}, map[uint64]bool{}
+	for key := range c.state.files.All() {
+		gone[fileIn(key)] = true
+	}
 	c.savedAt = w.now()
 	for name, content := range files {
 		id := uint64(name[len(name)-1])
@@ -193,9 +205,9 @@ func (w *world) read(at time.Time) (p *Point, files map[string]string, lost []st
 	p, err := a.Point(w.t.Context(), at)
 	must(w.t, err)
 	files = map[string]string{}
-	selection := p.Select("")
-	blocks := newBlockCache(selection.gathering, func(b *block) ([]byte, error) { return a.readBlock(w.t.Context(), b) })
-	for _, f := range selection.files {
+	w.t.Cleanup(p.Close)
+	blocks := newBlockCache(func(b *block) ([]byte, error) { return a.readBlock(w.t.Context(), b) })
+	for f := range p.Select("").readable() {
 		if content, err := io.ReadAll(f.open(blocks)); err == nil {
 			files[f.names[0]] = string(content)
 		} else {

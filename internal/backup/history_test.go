@@ -27,10 +27,10 @@ type countedReads struct {
 }
 
 func (c countedReads) Get(ctx context.Context, name string, offset, length int64) ([]byte, error) {
-	if length == store.Whole {
-		c.objects.Add(1)
-	} else if strings.HasPrefix(name, packFolder) {
+	if strings.HasPrefix(name, packFolder) {
 		c.blocks.Add(1)
+	} else if length != 1 { // That only asks whether it is there.
+		c.objects.Add(1)
 	}
 	return c.Store.Get(ctx, name, offset, length)
 }
@@ -80,8 +80,8 @@ func TestLogsOfManyRoundsReadEachBlockOnce(t *testing.T) {
 }
 
 func TestDamageInAWindowCostsOnlyItsFiles(t *testing.T) {
-	sound, broken := &block{Size: 3}, &block{Size: 3}
-	g := newGathering(50) // The files straddle its windows.
+	sound, broken := &block{Size: 3, number: 1}, &block{Size: 3, number: 2}
+	g := gathering{windowBytes: 50} // The files straddle its windows.
 	var files [][]extent
 	for file := range int64(3) {
 		var extents []extent
@@ -93,7 +93,7 @@ func TestDamageInAWindowCostsOnlyItsFiles(t *testing.T) {
 		}
 		files = append(files, g.gather(extents))
 	}
-	blocks := newBlockCache(g, func(b *block) ([]byte, error) {
+	blocks := newBlockCache(func(b *block) ([]byte, error) {
 		if b == broken {
 			return nil, ErrDamaged
 		}
@@ -124,8 +124,8 @@ func TestAStartReadsOnlyTheIndexesSinceASummary(t *testing.T) {
 		same := func(a, b *file) bool {
 			return a.size == b.size && a.Size == b.Size && a.Stamp == b.Stamp && a.Modified.Equal(b.Modified) && a.names()[0] == b.names()[0]
 		}
-		if reads.objects.Load() != wantReads || resumed.head != c.head || resumed.state.Cluster != "test" || !maps.EqualFunc(resumed.state.files, c.state.files, same) {
-			t.Errorf("after %d reads it goes on from %v with %v", reads.objects.Load(), resumed.head, resumed.state.files)
+		if reads.objects.Load() != wantReads || resumed.head != c.head || resumed.state.Cluster != "test" || !maps.EqualFunc(maps.Collect(resumed.state.files.All()), maps.Collect(c.state.files.All()), same) {
+			t.Errorf("after %d reads it goes on from %v with %v", reads.objects.Load(), resumed.head, maps.Collect(resumed.state.files.All()))
 		}
 		w.store.objects[summary] = []byte("damaged")
 	}

@@ -3,19 +3,15 @@ package backup
 import (
 	"bytes"
 	"context"
-	"errors"
-	"fmt"
 	"io"
-	"slices"
 	"time"
 
 	"github.com/go-json-experiment/json"
 	"github.com/go-json-experiment/json/jsontext"
 	jsonv1 "github.com/go-json-experiment/json/v1"
-	"github.com/klauspost/compress/zstd"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/backup/store"
+	"fernhill.example/quarry/internal/backup/scratch"
 )
 
 // indexCopies is two, since an index is small, and its loss would cost every later point.
@@ -64,6 +60,10 @@ type block struct {
 	SHA256 string `json:"sha256"`
 	// Size is its length once it is decompressed.
 	Size int64 `json:"size"`
+
+	// number is its place in a [blockTable]. Only a window has parts: see gather.go.
+	number int64
+	parts  []extent
 }
 
 // piece says that a range of a file is the bytes of a block from Skip on. Without a block it is zeros, unless Earlier is set.
@@ -74,6 +74,9 @@ type piece struct {
 	Skip   int64 `json:"skip,omitzero"`
 	// Earlier is the rewrite version of the file's previous version, which has the same bytes in that range.
 	Earlier *uint64 `json:"earlier,omitzero"`
+
+	// found is the block, if the piece has been read from an index.
+	found *block
 }
 
 func (p piece) isZeros() bool { return p.Block == 0 && p.Earlier == nil }
@@ -107,26 +110,51 @@ func (b *indexBody) add(lines ...line) error {
 				l.Pieces[i].Block += before
 			}
 		}
-		if err := json.MarshalWrite(text, &l, indexJSON); err != nil {
+		if err := writeLine(text, &l); err != nil {
 			return err
 		}
-		text.WriteByte('\n')
 	}
 	b.text = text.Bytes()
 	return nil
 }
 
-func (a *Archive) writeIndex(ctx context.Context, name indexName, h header, body *indexBody) (sent int64, _ error) {
+func (b *indexBody) writeTo(text io.Writer) error {
+	_, err := text.Write(b.text)
+	return err
+}
+
+func writeLine(text io.Writer, value any) error {
+	err := json.MarshalWrite(text, value, indexJSON)
+	if err == nil {
+		_, err = io.WriteString(text, "\n")
+	}
+	return err
+}
+
+func (a *Archive) writeIndex(ctx context.Context, name indexName, h header, body func(text io.Writer) error) (sent int64, _ error) {
 	h.Format, h.ID = Format, name.id
-	text, err := json.Marshal(h, indexJSON)
+	sealed := scratch.NewSpool(a.spoolBytes())
+	defer sealed.Close()
+	err := a.sealStream(sealed, func(text io.Writer) error {
+		if err := writeLine(text, &h); err != nil {
+			return err
+		}
+		return body(text)
+	})
 	if err != nil {
 		return 0, err
 	}
-	sealed, err := a.seal(nil, append(append(text, '\n'), body.text...))
 	for number := 1; number <= name.copies() && err == nil; number++ {
-		err = a.store.Put(ctx, name.object(number), sealed)
+		err = a.upload(ctx, name.object(number), sealed)
 	}
-	return int64(name.copies() * len(sealed)), err
+	return int64(name.copies()) * sealed.Reader().Size(), err
+}
+
+func (a *Archive) upload(ctx context.Context, object string, sealed *scratch.Spool) error {
+	if all, inMemory := sealed.Bytes(); inMemory {
+		return a.store.Put(ctx, object, all)
+	}
+	return a.store.PutFrom(ctx, object, sealed.Reader())
 }
 
 // completeIndex writes the second copy of an index whose writer was killed before that.
@@ -134,13 +162,14 @@ func (a *Archive) completeIndex(ctx context.Context, name indexName) error {
 	if _, err := a.store.Get(ctx, name.object(2), 0, 1); !isDamage(err) {
 		return err
 	}
-	sealed, err := a.store.Get(ctx, name.object(1), 0, store.Whole)
-	if isDamage(err) {
+	sealed := scratch.NewSpool(a.spoolBytes())
+	defer sealed.Close()
+	if err := a.download(ctx, name.object(1), sealed); isDamage(err) {
 		return nil // Whoever needs it finds that out.
 	} else if err != nil {
 		return err
 	}
-	return a.store.Put(ctx, name.object(2), sealed)
+	return a.upload(ctx, name.object(2), sealed)
 }
 
 func (a *Archive) deleteIndex(ctx context.Context, name indexName) (err error) {
@@ -148,106 +177,4 @@ func (a *Archive) deleteIndex(ctx context.Context, name indexName) (err error) {
 		err = a.store.Delete(ctx, name.object(number))
 	}
 	return err
-}
-
-// index is one that has been read whole, and has the right checksum.
-type index struct {
-	header
-	name       indexName
-	compressed []byte
-	// These are its lines, once it has been parsed.
-	blocks []*block
-	files  []*line
-}
-
-// readIndex parses the first copy that is sound.
-func (a *Archive) readIndex(ctx context.Context, name indexName) (_ *index, failure error) {
-	for number := 1; number <= name.copies(); number++ {
-		if x, err := a.readCopy(ctx, name, number); err == nil {
-			return x, x.parse()
-		} else if failure == nil || errors.Is(failure, ErrDamaged) { // The index is lost only if each copy is.
-			failure = err
-		}
-	}
-	return nil, failure
-}
-
-func (a *Archive) readCopy(ctx context.Context, name indexName, number int) (*index, error) {
-	sealed, err := a.store.Get(ctx, name.object(number), 0, store.Whole)
-	if err != nil && !isDamage(err) {
-		return nil, err
-	}
-	x := &index{name: name}
-	if err == nil {
-		x.compressed, err = a.decrypt(sealed)
-	}
-	var first jsontext.Value
-	if err == nil {
-		err = x.decompress(func(text io.Reader) (err error) {
-			if first, err = jsontext.NewDecoder(text).ReadValue(); err == nil {
-				_, err = io.Copy(io.Discard, text)
-			}
-			return err
-		})
-	}
-	if err != nil {
-		return nil, damaged(name.object(number), err)
-	}
-	if err := json.Unmarshal(first, &x.header, indexJSON); err != nil || x.Format > Format {
-		return nil, fmt.Errorf("%s: %w", name.object(number), errLaterRelease)
-	} else if x.ID != name.id {
-		return nil, damaged(name.object(number), "it is another index")
-	}
-	return x, nil
-}
-
-func (x *index) decompress(use func(io.Reader) error) error {
-	text, err := zstd.NewReader(bytes.NewReader(x.compressed), zstd.WithDecoderConcurrency(1))
-	if err != nil {
-		return err
-	}
-	defer text.Close()
-	return use(text)
-}
-
-// parse reads the lines behind the header. Their pieces lie within its blocks.
-func (x *index) parse() error {
-	return x.decompress(func(text io.Reader) error {
-		lines := jsontext.NewDecoder(text)
-		for err := lines.SkipValue(); ; {
-			l := new(line)
-			if err == nil {
-				err = json.UnmarshalDecode(lines, l, indexJSON)
-			}
-			switch {
-			case errors.Is(err, io.EOF):
-				return nil
-			case errors.Is(err, json.ErrUnknownName):
-				return fmt.Errorf("%s: %w", x.name.object(1), errLaterRelease)
-			case err != nil || !l.fits(x.blocks):
-				return fmt.Errorf("%s has a malformed line before byte %d", x.name.object(1), lines.InputOffset())
-			case l.Block != nil:
-				x.blocks = append(x.blocks, l.Block)
-			default:
-				x.files = append(x.files, l)
-			}
-		}
-	})
-}
-
-// fits keeps a backup that someone has made up from naming other objects, or exhausting the memory.
-func (l *line) fits(blocks []*block) bool {
-	const longestBlock = 64 << 20
-	if b := l.Block; b != nil {
-		return b.Pack.valid() && b.Offset >= 0 && min(b.Length, b.Size) > 0 && max(b.Length, b.Size) <= longestBlock
-	}
-	for _, p := range l.Pieces {
-		if min(p.Offset, p.Skip, p.Length-1) < 0 || p.Block < 0 || p.Block > len(blocks) || p.Block > 0 && p.Length > blocks[p.Block-1].Size-p.Skip {
-			return false
-		}
-	}
-	if slices.ContainsFunc(l.Times, func(t times) bool { return t.Offset < 0 }) {
-		return false
-	}
-	return l.Version == nil || l.Version.Size >= 0
 }

@@ -25,8 +25,8 @@ func TestDescriptionsThatAnEarlierReleaseHasStoredAreFetchedAgain(t *testing.T) 
 		must(t, errors.Join(err, w.store.Put(t.Context(), name.object(1), sealed)))
 	}
 	for _, when := range []string{"before", "after"} {
-		if c := w.resume(); c.describes(7, 5) || c.state.Cursor != "" || c.state.files[7].names() == nil {
-			t.Errorf("%s a prune, it goes on from %q with %+v", when, c.state.Cursor, c.state.files[7])
+		if c := w.resume(); c.describes(7, 5) || c.state.Cursor != "" || c.state.file(7).names() == nil {
+			t.Errorf("%s a prune, it goes on from %q with %+v", when, c.state.Cursor, c.state.file(7))
 		}
 		must(t, w.prune(w.store, Retention{Last: 1}))
 	}

@@ -1,16 +1,18 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"maps"
+	"io"
 	"slices"
 	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"fernhill.example/quarry/internal/backup/scratch"
 	"fernhill.example/quarry/internal/backup/store"
 )
 
@@ -113,22 +115,28 @@ func (a *Archive) writeBases(ctx context.Context, h *history, before id) error {
 		if _, missing := h.ancestry(i); missing == "" && !h.sound(i) { // Another prune may be deleting its packs.
 			continue
 		}
-		s := newState()
-		if err := a.replay(ctx, h, i, s); err != nil {
+		if err := a.writeBase(ctx, h, i, before); err != nil {
 			return err
-		} else if len(s.damage) > 0 {
-			return refusePrune(s.damage[0])
-		}
-		body, err := s.asBase()
-		if err != nil {
-			return err
-		}
-		if size, err := a.writeIndex(ctx, indexName{id: i, kind: baseKind}, s.header, body); err != nil {
-			return fmt.Errorf("a prune must store %d bytes before it can delete anything, and could not. If the place is full, free that much or raise its quota: %w",
-				size*h.basesToWrite(i, before), err)
 		}
 	}
 	return nil
+}
+
+func (a *Archive) writeBase(ctx context.Context, h *history, i, before id) error {
+	s, err := a.readState(ctx, h, i)
+	if err != nil {
+		return err
+	}
+	defer s.close()
+	if len(s.damage) > 0 {
+		return refusePrune(s.damage[0])
+	}
+	size, err := a.writeIndex(ctx, indexName{id: i, kind: baseKind}, s.header, s.writeBase)
+	if err != nil && size > 0 {
+		return fmt.Errorf("a prune must store %d bytes before it can delete anything, and could not. If the place is full, free that much or raise its quota: %w",
+			size*h.basesToWrite(i, before), err)
+	}
+	return err
 }
 
 // basesToWrite counts the indexes from one on that need a base. There is more than one only if backups have overlapped, and each is about as large.
@@ -145,36 +153,52 @@ func refusePrune(damage error) error {
 	return fmt.Errorf("nothing was deleted, because %w. If no other prune was running, make a backup with --full and keep only that", damage)
 }
 
-func (s *state) asBase() (*indexBody, error) {
-	numbers := map[*block]int{}
-	var lines []line
-	lineOf := func(id uint64, c *content) line {
-		l := line{File: id, Rewrite: c.rewrite, Times: c.times}
+// writeBase writes the lines that add up to the state.
+func (s *state) writeBase(text io.Writer) (err error) {
+	order, numbers := s.newSet(), newTable(s, numberCodec)
+	defer order.Clear()
+	defer numbers.Clear()
+	var blocks uint64
+	numberOf := func(b *block) int {
+		if b == nil {
+			return 0
+		}
+		number, written := numbers.Get(numberKey(uint64(b.number)))
+		if !written {
+			blocks++
+			number, err = blocks, cmp.Or(err, writeLine(text, &line{Block: b}))
+			numbers.Put(numberKey(uint64(b.number)), number)
+		}
+		return int(number)
+	}
+	write := func(id uint64, c content, v *version) {
+		l := line{File: id, Rewrite: c.rewrite, Times: c.times, Version: v}
 		if s.brief && c.size > 0 {
 			l.Pieces = []piece{{Length: c.size}}
 		}
 		for _, x := range c.extents {
-			if x.block != nil && numbers[x.block] == 0 {
-				numbers[x.block], lines = len(numbers)+1, append(lines, line{Block: x.block})
-			}
-			l.Pieces = append(l.Pieces, piece{Offset: x.offset, Length: x.length, Block: numbers[x.block], Skip: x.skip})
+			l.Pieces = append(l.Pieces, piece{Offset: x.offset, Length: x.length, Block: numberOf(x.block), Skip: x.skip})
 		}
-		return l
+		err = cmp.Or(err, writeLine(text, &l))
 	}
-	// The order decides between files that claim one name.
-	for _, id := range slices.SortedFunc(maps.Keys(s.files), func(a, b uint64) int { return int(s.files[a].seen - s.files[b].seen) }) {
-		f := s.files[id]
-		l := lineOf(id, &f.content)
+	for key, f := range s.files.All() { // The order decides between files that claim one name.
+		order.Add(numberKey(uint64(f.seen)) + key)
+	}
+	for key := range order.All() {
+		id := fileIn(key)
+		f := s.file(id)
+		if err := cmp.Or(err, s.space.Err()); err != nil {
+			return err
+		}
+		var v *version
 		if f.Description != nil {
-			l.Version = &f.version
+			v = &f.version
 		}
-		if lines = append(lines, l); f.draft != nil {
-			l = lineOf(id, f.draft)
-			lines = append(lines, l)
+		if write(id, s.joined(f.content), v); f.draft != nil {
+			write(id, s.joined(*f.draft), nil)
 		}
 	}
-	body := new(indexBody)
-	return body, body.add(lines...)
+	return cmp.Or(err, s.space.Err())
 }
 
 // sweep deletes the indexes first, so that one which is there has its packs.
@@ -243,7 +267,8 @@ func (a *Archive) readSettledHistory(ctx context.Context) (*history, error) {
 
 // packsOf reads all indexes, even if it returns the damage of one.
 func (a *Archive) packsOf(ctx context.Context, names []indexName) (packs map[id]bool, damage error) {
-	packs = map[id]bool{}
+	packs, blocks := map[id]bool{}, a.newBlockTable(new(scratch.Space))
+	defer blocks.Clear()
 	for x, err := range a.readIndexes(ctx, names) {
 		if errors.Is(err, ErrDamaged) {
 			damage = err
@@ -251,11 +276,26 @@ func (a *Archive) packsOf(ctx context.Context, names []indexName) (packs map[id]
 		} else if err != nil {
 			return nil, err
 		}
-		for _, b := range x.blocks {
-			packs[b.Pack] = true
+		if err := x.eachBatch(blocks, func(lines []*line) error {
+			for _, b := range blocksIn(lines) {
+				packs[b.Pack] = true
+			}
+			return nil
+		}); err != nil {
+			return nil, err
 		}
+		blocks.Clear()
 	}
 	return packs, damage
+}
+
+func blocksIn(lines []*line) (blocks []*block) {
+	for _, l := range lines {
+		if l.Block != nil {
+			blocks = append(blocks, l.Block)
+		}
+	}
+	return blocks
 }
 
 // eachAtOnce starts no more work after an error.

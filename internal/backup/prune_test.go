@@ -34,7 +34,7 @@ func (w *world) finish() {
 	must(w.t, w.prune(w.store, Retention{}))
 	w.wantSound()
 	newest, _, _ := w.read(time.Time{})
-	if packs, _ := w.store.List(w.t.Context(), packFolder); len(packs) != len(newest.state.files['a'].extents) {
+	if packs, _ := w.store.List(w.t.Context(), packFolder); len(packs) != len(newest.state.file('a').extents) {
 		w.t.Fatalf("%d packs are left", len(packs))
 	}
 }

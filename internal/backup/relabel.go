@@ -28,7 +28,7 @@ func (r *round) relabelUnread(ctx context.Context, unread []*client.Exported) (e
 	var lines []line
 	lastPublic := restore.PublicIn(r.chain.state.Buckets)
 	for _, now := range unread {
-		f := r.chain.state.files[now.FileID]
+		f := r.chain.state.file(now.FileID)
 		if f.names() == nil {
 			continue
 		} else if f.rewrite != now.RewriteVersion {
@@ -40,11 +40,15 @@ func (r *round) relabelUnread(ctx context.Context, unread []*client.Exported) (e
 				if whole, err = r.wholeState(ctx); err != nil {
 					return err
 				}
+				defer whole.close()
 			}
-			if whole.files[now.FileID].names() == nil {
+			last := whole.file(now.FileID)
+			if err := whole.space.Err(); err != nil {
+				return err
+			} else if last.names() == nil {
 				continue
 			}
-			d, kept := now.Description, whole.files[now.FileID].Description
+			d, kept := now.Description, last.Description
 			d.Headers, d.ETag, d.Checksums, d.Parts, d.MD5 = kept.Headers, kept.ETag, kept.Checksums, kept.Parts, kept.MD5
 			v.Stamp, v.Description = relabelled(now.Stamp), &d
 		} else if f.Modified.Equal(now.Modified) {
@@ -64,8 +68,7 @@ func (r *round) wholeState(ctx context.Context) (*state, error) {
 	if err != nil {
 		return nil, err
 	}
-	whole := newState()
-	return whole, r.Archive.replay(ctx, h, r.chain.head.id, whole)
+	return r.Archive.readState(ctx, h, r.chain.head.id)
 }
 
 // relabelled is not the file's own stamp, so its whole description is stored once it can be read again.

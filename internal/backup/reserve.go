@@ -43,13 +43,21 @@ func withReserve(s store.Store) store.Store {
 func isFull(err error) bool { return copying.IsAny(err, syscall.ENOSPC, syscall.EDQUOT) }
 
 func (r *reserving) Put(ctx context.Context, name string, content []byte) error {
+	return r.put(name, int64(len(content)), func() error { return r.Folder.Put(ctx, name, content) })
+}
+
+func (r *reserving) PutFrom(ctx context.Context, name string, content *io.SectionReader) error {
+	return r.put(name, content.Size(), func() error { return r.Folder.PutFrom(ctx, name, content) })
+}
+
+func (r *reserving) put(name string, size int64, put func() error) error {
 	var growth int64
 	if strings.HasPrefix(name, indexFolder+"/") {
-		growth = int64(len(content))
+		growth = size
 	}
 	err := r.grow(growth)
 	if err == nil {
-		err = r.Folder.Put(ctx, name, content)
+		err = put()
 	}
 	if isFull(err) {
 		return fmt.Errorf(`%w; "quarry backup prune" makes room`, err)

@@ -15,8 +15,17 @@ import (
 const summaryAfterFactor, summaryAfterVersions = 20, 1 << 18
 
 // resume goes on from the newest index that is sound. If that cannot be read, all is copied again.
-func (a *Archive) resume(ctx context.Context, h *history, warn func(error)) (*chain, error) {
+func (a *Archive) resume(ctx context.Context, h *history, warn func(error)) (_ *chain, err error) {
 	c := a.beginChain(h)
+	beginAgain := func() {
+		c.state.close()
+		c = a.beginChain(h)
+	}
+	defer func() {
+		if err != nil {
+			c.state.close()
+		}
+	}()
 	roots, newest := h.roots()
 	for _, i := range slices.Backward(h.kept()) {
 		if _, missing := h.ancestry(i); roots[i] < newest || missing == "" && !h.sound(i) {
@@ -30,18 +39,18 @@ func (a *Archive) resume(ctx context.Context, h *history, warn func(error)) (*ch
 			err = a.replay(ctx, shortened, i, c.state)
 		}
 		if err == nil && (!h.sound(i) || len(c.state.damage) > 0) { // A damaged summary costs only time.
-			c = a.beginChain(h)
+			beginAgain()
 			err = a.replay(ctx, h, i, c.state)
 		}
 		if err != nil {
 			return nil, err
 		}
-		if c.head, c.summarized = h.indexes[i], int64(len(c.state.files)); len(c.state.damage) == 0 {
+		if c.head, c.summarized = h.indexes[i], c.state.count; len(c.state.damage) == 0 {
 			return c, a.completeIndex(ctx, c.head)
 		}
 		warn(fmt.Errorf("all files are copied again, because %w", c.state.damage[0]))
 		cluster := c.state.Cluster
-		c = a.beginChain(h)
+		beginAgain()
 		c.state.Cluster = cluster
 		break
 	}
@@ -61,7 +70,7 @@ func (a *Archive) withSummaries(ctx context.Context, h *history) (*history, erro
 
 // summarize follows a point, when no lines are pending.
 func (c *chain) summarize(ctx context.Context) error {
-	if c.state.lines-c.summarized < max(summaryAfterFactor*int64(len(c.state.files)), summaryAfterVersions) {
+	if c.state.lines-c.summarized < max(summaryAfterFactor*c.state.count, summaryAfterVersions) {
 		return nil
 	}
 	return c.writeSummary(ctx)
@@ -69,11 +78,7 @@ func (c *chain) summarize(ctx context.Context) error {
 
 func (c *chain) writeSummary(ctx context.Context) error {
 	c.summarized = c.state.lines
-	body, err := c.state.asBase()
-	if err != nil {
-		return err
-	}
-	sent, err := c.archive.writeIndex(ctx, indexName{id: c.head.id, kind: summaryKind}, c.state.header, body)
+	sent, err := c.archive.writeIndex(ctx, indexName{id: c.head.id, kind: summaryKind}, c.state.header, c.state.writeBase)
 	c.sent += sent
 	return err
 }

@@ -11,13 +11,14 @@ import (
 	"time"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup/scratch"
 	"fernhill.example/quarry/internal/copying"
 )
 
 // ErrOtherCluster keeps a new, empty cluster from becoming the newest point of the backup that is to fill it.
 var ErrOtherCluster = errors.New("the backup is of another cluster")
 
-// Job backs a cluster up, one round after another.
+// Job backs a cluster up, one round after another. It must be closed.
 type Job struct {
 	Archive *Archive
 	Client  *client.Client
@@ -75,8 +76,10 @@ func (j *Job) Round(ctx context.Context) (Summary, error) {
 			summary, err = r.run(ctx)
 		}
 		j.Full = j.Full && err != nil
-		if errors.Is(err, errStartOver) {
-			if j.chain = nil; attempt < attempts {
+		if errors.Is(err, scratch.ErrFailed) {
+			j.Close()
+		} else if errors.Is(err, errStartOver) {
+			if j.Close(); attempt < attempts {
 				continue
 			}
 		} else if err != nil {
@@ -85,6 +88,14 @@ func (j *Job) Round(ctx context.Context) (Summary, error) {
 			cancel()
 		}
 		return summary, err
+	}
+}
+
+// Close frees what the job has in the temporary folder. A further round would read the indexes again.
+func (j *Job) Close() {
+	if j.chain != nil {
+		j.chain.state.close()
+		j.chain = nil
 	}
 }
 
@@ -98,10 +109,12 @@ type round struct {
 
 	changed, read atomic.Int64
 
+	// free has the names that were found to have no file.
+	free *scratch.Set
+
 	mu sync.Mutex
-	// unread has files by their name or their id alone. free has the names that were found to have no file.
+	// unread has files by their name or their id alone.
 	unread map[client.Wanted]bool
-	free   map[string]bool
 }
 
 func (r *round) noteRead(bytes int64) {
@@ -116,16 +129,11 @@ func (r *round) noteUnread(w client.Wanted) {
 	r.unread[client.Wanted{Name: w.Name, Content: client.Content{FileID: w.FileID}}] = true
 }
 
-func (r *round) noteFree(name string) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.free[name] = true
-}
-
 func (r *round) run(ctx context.Context) (Summary, error) {
 	c, began := r.chain, r.Archive.now()
 	c.roundBegan, c.savedAt = began, began
-	r.unread, r.free = map[client.Wanted]bool{}, map[string]bool{}
+	r.unread, r.free = map[client.Wanted]bool{}, c.state.newSet()
+	defer r.free.Clear()
 	if version, err := r.identify(ctx); err != nil {
 		return Summary{}, err
 	} else if err := c.adopt(ctx, version); err != nil {
@@ -145,23 +153,19 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if c.state.Cursor != "" {
 		source = feed{all, c.state.Cursor, cursor}
 	}
-	changed, gone, err := source.files(ctx, c.state)
-	if err != nil {
+	found := differences{newTable(c.state, wantCodec), c.state.newSet()}
+	defer found.clear()
+	if err := source.files(ctx, c.state, found); err != nil {
 		return Summary{}, err
 	}
-	wants := make([]want, len(changed))
-	for i, file := range changed {
-		file.Size = c.has(file.FileID, file.RewriteVersion)
-		wants[i] = want{client.Wanted{Content: file.Content, Earlier: c.state.files[file.FileID].earlier()}, max(changed[i].Size-file.Size, 0)}
-	}
-	if err := r.fetch(ctx, wants, exportsAtOnce); err != nil {
+	if err := r.fetch(ctx, found.changed, exportsAtOnce); err != nil {
 		return Summary{}, err
 	}
 	if err := r.checkCluster(ctx); err != nil {
 		return Summary{}, err
 	}
-	for _, id := range gone {
-		if err := c.add(ctx, line{File: id, Gone: true}); err != nil {
+	for key := range found.gone.All() {
+		if err := c.add(ctx, line{File: fileIn(key), Gone: true}); err != nil {
 			return Summary{}, err
 		}
 		r.changed.Add(1)
@@ -169,17 +173,17 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if err := r.keepLastGood(ctx); err != nil {
 		return Summary{}, err
 	}
-	listed, err := r.settleNames(ctx, source)
+	unread, err := r.settleNames(ctx, source)
 	if err == nil && len(r.unread) > 0 {
 		// The feed has no names for those files, and would not bring them up again.
 		if cursor = ""; source != changes(all) {
-			listed, err = r.settleNames(ctx, all)
+			unread, err = r.settleNames(ctx, all)
 		}
 	}
 	if err != nil {
 		return Summary{}, err
 	}
-	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: r.unreadNames(listed), Cursor: cursor}
+	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: unread, Cursor: cursor}
 	if h.Buckets, err = r.bucketsSince(ctx, buckets); err == nil {
 		err = r.checkCluster(ctx)
 	}
@@ -188,7 +192,7 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 		err = r.finish(ctx, h)
 	}
 	return Summary{
-		Point: c.head.id.time(), Began: h.Began, Files: int64(len(c.state.files)), Unread: h.Unread, Scanned: r.scanned,
+		Point: c.head.id.time(), Began: h.Began, Files: c.state.count, Unread: h.Unread, Scanned: r.scanned,
 		ChangedFiles: r.changed.Load(), ReadBytes: r.read.Load(), SentBytes: c.sent,
 	}, err
 }
@@ -235,93 +239,4 @@ func (r *round) identify(ctx context.Context) (uint32, error) {
 		return 0, ErrOtherCluster
 	}
 	return cluster.Version, err
-}
-
-// settleNames looks at those files again that were renamed or replaced while the round went on: until
-// each name that is listed has a file or has been found free, and no name has two. It returns the listing.
-func (r *round) settleNames(ctx context.Context, source changes) (listed map[string]uint64, _ error) {
-	const looks = 6
-	listed = map[string]uint64{}
-	if err := source.names(ctx, func(name string, file uint64) { listed[name] = file }); err != nil {
-		return nil, err
-	}
-	for look := range looks {
-		owners, disputed := r.chain.state.owners()
-		var byName []want
-		for name, file := range listed {
-			switch _, owned := owners[name]; {
-			case owned && (file == anyFile || file == owners[name]), r.free[name], r.isUnread(name, file):
-			case look == 0 && file != anyFile:
-				disputed[file] = true
-			case !owned:
-				byName = append(byName, want{Wanted: client.Wanted{Name: name}})
-			}
-		}
-		if look > 0 {
-			byName = append(byName, r.sharedNames(owners, disputed)...)
-		}
-		var byID []want
-		for _, id := range slices.Sorted(maps.Keys(disputed)) {
-			w := want{Wanted: client.Wanted{Content: client.Content{FileID: id}}}
-			if f := r.chain.state.files[id]; f != nil {
-				w.RewriteVersion, w.Size, w.Earlier = f.rewrite, f.size, f.earlier()
-			}
-			byID = append(byID, w)
-		}
-		if len(byID)+len(byName) == 0 {
-			break
-		}
-		if look < looks-1 { // A look by id may cost a name, so the last is by name.
-			if err := r.fetch(ctx, byID, exportsAtOnce); err != nil {
-				return nil, err
-			}
-		}
-		if err := r.fetch(ctx, byName, 1); err != nil {
-			return nil, err
-		}
-	}
-	return listed, nil
-}
-
-// sharedNames returns the names that two files have. A rename whose gateway has died leaves them so, until somebody asks for the name.
-func (r *round) sharedNames(owners map[string]uint64, disputed map[uint64]bool) (byName []want) {
-	for id := range disputed {
-		for _, name := range r.chain.state.files[id].names() {
-			if owners[name] != id {
-				byName = append(byName, want{Wanted: client.Wanted{Name: name}})
-			}
-		}
-	}
-	return byName
-}
-
-func (r *round) isUnread(name string, file uint64) bool {
-	return len(r.unread) > 0 && (r.unread[client.Wanted{Name: name}] || r.unread[client.Wanted{Content: client.Content{FileID: file}}])
-}
-
-func (r *round) unreadNames(listed map[string]uint64) (names []string) {
-	for name, file := range listed {
-		if r.isUnread(name, file) {
-			names = append(names, name)
-		}
-	}
-	slices.Sort(names)
-	return names
-}
-
-// owners gives each name to the file that was last seen with it. It also returns all files that share a name.
-func (s *state) owners() (owners map[string]uint64, disputed map[uint64]bool) {
-	owners, disputed = make(map[string]uint64, len(s.files)), map[uint64]bool{}
-	for id, f := range s.files {
-		for _, name := range f.names() {
-			other, taken := owners[name]
-			if !taken || s.files[other].seen < f.seen {
-				owners[name] = id
-			}
-			if taken && other != id {
-				disputed[id], disputed[other] = true, true
-			}
-		}
-	}
-	return owners, disputed
 }

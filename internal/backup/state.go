@@ -3,11 +3,11 @@ package backup
 import (
 	"context"
 	"errors"
-	"iter"
 	"slices"
 	"sort"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/backup/scratch"
 )
 
 // extent is a piece whose block has been looked up.
@@ -20,9 +20,29 @@ type extent struct {
 type content struct {
 	rewrite uint64
 	// size is how much of it there is without a gap. Only the loss of an index leaves one.
-	size    int64
+	size int64
+	// extents and times follow those that have been spilled to a segment, if that is not 0: see [state.whole].
+	segment uint64
 	extents []extent
 	times   []times
+	// weight is about their memory.
+	weight int
+}
+
+func (c *content) addExtents(extents ...extent) {
+	c.extents = append(c.extents, extents...)
+	for _, x := range extents {
+		if c.weight += 48; x.block != nil {
+			c.weight += int(blockWeight * x.length / x.block.Size)
+		}
+	}
+}
+
+func (c *content) addTimes(more ...times) {
+	c.times = append(c.times, more...)
+	for _, t := range more {
+		c.weight += 56 + len(t.Runs)
+	}
 }
 
 // file is what a backup has of a file.
@@ -36,10 +56,20 @@ type file struct {
 	seen int64
 }
 
-// state is what a chain of indexes adds up to.
+// state is what a chain of indexes adds up to. It must be closed, and nothing that it says counts unless its space is without an error afterwards.
 type state struct {
 	header
-	files map[uint64]*file
+	space      *scratch.Space
+	tableBytes int
+	// files has count files, by [fileKey]. claims has the [nameKey] of each name of theirs, followed by the file's key.
+	files  *scratch.Table[*file]
+	count  int64
+	claims *scratch.Set
+	blocks *blockTable
+	// segments has the encoded extents and times of long files.
+	segments    *scratch.Table[string]
+	lastSegment uint64
+
 	lines int64
 	// brief keeps only what the next round needs, and so does not grow with the history.
 	brief bool
@@ -49,30 +79,59 @@ type state struct {
 	departing func(id uint64, f *file)
 }
 
-func newState() *state { return &state{files: map[uint64]*file{}} }
+func (a *Archive) newState() *state {
+	s := &state{space: new(scratch.Space), tableBytes: a.tableBytes}
+	s.files = scratch.NewTable(s.space, filesShare*a.tableBytes, scratch.Codec[*file]{Weigh: (*file).weigh, Append: s.appendFile, Decode: s.decodeFile})
+	s.claims, s.blocks, s.segments = s.newSet(), a.newBlockTable(s.space), newTable(s, segmentCodec)
+	return s
+}
 
-func (s *state) apply(l *line, blocks []*block) {
+func newTable[V any](s *state, codec scratch.Codec[V]) *scratch.Table[V] {
+	return scratch.NewTable(s.space, s.tableBytes, codec)
+}
+
+func (s *state) newSet() *scratch.Set { return scratch.NewSet(s.space, s.tableBytes) }
+
+func (s *state) close() { s.space.Close() }
+
+// file returns nil if there is none.
+func (s *state) file(id uint64) *file {
+	f, _ := s.files.Get(fileKey(id))
+	return f
+}
+
+func (s *state) apply(l *line) {
 	if l.Block != nil {
 		return
-	} else if l.Gone {
+	}
+	f := s.file(l.File)
+	switch {
+	case l.Gone && f == nil:
+	case l.Gone:
 		if s.departing != nil {
-			s.departing(l.File, s.files[l.File])
+			s.departing(l.File, f)
 		}
-		delete(s.files, l.File)
-		return
+		s.rename(l.File, f.names(), nil)
+		s.files.Delete(fileKey(l.File))
+		s.count--
+	default:
+		if f == nil {
+			f = new(file)
+			s.count++
+		}
+		s.update(f, l)
+		s.files.Put(fileKey(l.File), f)
 	}
-	f := s.files[l.File]
-	if f == nil {
-		f = new(file)
-		s.files[l.File] = f
-	}
+}
+
+func (s *state) update(f *file, l *line) {
 	c := f.contentOf(l.Rewrite)
 	if c == nil {
 		c = &content{rewrite: l.Rewrite}
 		f.draft = c
 	}
 	if !s.brief {
-		c.times = append(c.times, l.Times...)
+		c.addTimes(l.Times...)
 	}
 	for _, p := range l.Pieces {
 		if p.Offset != c.size || p.Earlier != nil && (*p.Earlier != f.rewrite || p.Length > f.size-p.Offset) {
@@ -81,21 +140,19 @@ func (s *state) apply(l *line, blocks []*block) {
 		if c.size += p.Length; s.brief {
 			continue
 		} else if p.Earlier != nil {
-			c.extents = append(c.extents, f.clipped(p.Offset, c.size)...)
+			f.content = s.joined(f.content)
+			c.addExtents(f.clipped(p.Offset, c.size)...)
 			continue
 		}
-		x := extent{offset: p.Offset, length: p.Length, skip: p.Skip}
-		if p.Block != 0 {
-			x.block = blocks[p.Block-1]
-		}
-		c.extents = append(c.extents, x)
+		c.addExtents(extent{p.Offset, p.Length, p.Skip, p.found})
 	}
 	if l.Version == nil {
 		return
 	}
-	if d := l.Version.Description; d != nil && s.brief {
-		f.Stamp, f.Description = l.Version.Stamp, &client.Description{Names: d.AllNames()}
-	} else if d != nil {
+	if d := l.Version.Description; d != nil {
+		if s.rename(l.File, f.names(), d.AllNames()); s.brief {
+			d = &client.Description{Names: d.AllNames()}
+		}
 		f.Stamp, f.Description = l.Version.Stamp, d
 	}
 	s.lines++
@@ -150,6 +207,18 @@ func (f *file) needed() []extent {
 	return f.extents[:sort.Search(len(f.extents), func(i int) bool { return f.extents[i].offset >= f.Size })]
 }
 
+// readState is replay into a new state.
+func (a *Archive) readState(ctx context.Context, h *history, last id) (*state, error) {
+	s := a.newState()
+	if err := a.replay(ctx, h, last, s); err != nil {
+		s.close()
+		return nil, err
+	}
+	s.files.Settle()
+	s.claims.Settle()
+	return s, nil
+}
+
 // replay adds up an index and its ancestors. It goes on past lost ones, with the latest index before the gap.
 // That may be of another fork, but bytes that have the same cluster, file and rewrite version are the same.
 func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) error {
@@ -176,28 +245,26 @@ func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) err
 		}
 		s.Protocol = x.Protocol
 		if x.Cluster != s.Cluster {
-			clear(s.files)
-			s.header = x.header
+			s.files.Clear()
+			s.claims.Clear()
+			s.header, s.count = x.header, 0
 		}
-		for _, l := range x.files {
-			s.apply(l, x.blocks)
+		if err := x.eachBatch(s.blocks, func(lines []*line) error {
+			for _, l := range lines {
+				s.apply(l)
+			}
+			return nil
+		}); err != nil {
+			return err
+		}
+		if s.brief {
+			s.blocks.Clear()
 		}
 		if x.name.kind != stepKind && x.Buckets != nil {
 			s.header = x.header
 		}
 	}
-	return nil
-}
-
-func (a *Archive) readIndexes(ctx context.Context, names []indexName) iter.Seq2[*index, error] {
-	return func(yield func(*index, error) bool) {
-		next := readAhead(len(names), func(i int) (*index, error) { return a.readIndex(ctx, names[i]) })
-		for range names {
-			if !yield(next()) {
-				return
-			}
-		}
-	}
+	return s.space.Err()
 }
 
 // readAhead returns a function that returns the results of read in order, a few of which it has begun before. It needs no closing.

@@ -20,9 +20,10 @@ type Verdict struct {
 	LostEarlier []string `json:"lost_earlier"`
 }
 
-type fileOfCluster struct {
-	cluster string
-	file    uint64
+// blockPlace tells blocks apart, whichever index names them.
+type blockPlace struct {
+	pack   id
+	offset int64
 }
 
 type verification struct {
@@ -32,8 +33,7 @@ type verification struct {
 	mu      sync.Mutex
 	verdict Verdict
 	damage  map[string]bool
-	// checked says of each block whether it is sound.
-	checked map[block]bool
+	unsound map[blockPlace]bool
 }
 
 // Verify reads, decrypts and decompresses all that the kept points need, and changes nothing.
@@ -43,7 +43,7 @@ func (a *Archive) Verify(ctx context.Context, progress func(bytes int64)) (Verdi
 		if err != nil {
 			return Verdict{}, err
 		}
-		v := &verification{archive: a, progress: progress, damage: map[string]bool{}, checked: map[block]bool{}}
+		v := &verification{archive: a, progress: progress, damage: map[string]bool{}, unsound: map[blockPlace]bool{}}
 		if err := v.run(ctx, h); err != nil || len(v.damage) == 0 {
 			return v.verdict, err
 		}
@@ -58,11 +58,13 @@ func (v *verification) run(ctx context.Context, h *history) error {
 	if err != nil {
 		return err
 	}
+	defer newest.Close()
+	s := newest.state
 	if v.archive.ID == "" {
 		_ = v.note(damaged(LabelName, "the next backup replaces it"))
 	}
-	// The names are those that the files had last.
-	hit, names := map[fileOfCluster]bool{}, map[fileOfCluster][]string{}
+	// These are by cluster and file. The names are those that the files had last.
+	hit, names, blocks := s.newSet(), newTable(s, namesCodec), v.archive.newBlockTable(s.space)
 	// The writer of an index may be about to write its second copy, or have been killed. Nothing relies on it before it has both.
 	reliedOn := map[id]bool{}
 	for _, i := range h.ids {
@@ -77,39 +79,37 @@ func (v *verification) run(ctx context.Context, h *history) error {
 		if h.lacksParent(i) {
 			_ = v.note(missingIndex(h.needed(i).parent))
 		}
-		if err := v.checkIndex(ctx, h.needed(i), copies, func(l *line, x *index) {
-			id := fileOfCluster{x.Cluster, l.File}
+		if err := v.checkIndex(ctx, h.needed(i), copies, blocks, func(l *line, x *index) {
+			key := x.Cluster + fileKey(l.File)
 			if l.Version != nil && l.Version.Description != nil {
-				names[id] = l.Version.Description.AllNames()
+				names.Put(key, l.Version.Description.AllNames())
 			}
-			hit[id] = hit[id] || slices.ContainsFunc(l.Pieces, func(p piece) bool { return p.Block != 0 && !v.checked[*x.blocks[p.Block-1]] })
+			if slices.ContainsFunc(l.Pieces, func(p piece) bool { return v.isDamaged(p.found) }) {
+				hit.Add(key)
+			}
 		}); err != nil {
 			return err
 		}
 	}
 	v.verdict.Points, v.verdict.Damage = len(h.points()), append([]string{}, slices.Sorted(maps.Keys(v.damage))...)
 	v.verdict.Lost, v.verdict.LostEarlier = []string{}, []string{}
-	for id, f := range newest.state.files {
-		if f.size < f.Size || slices.ContainsFunc(f.needed(), v.isDamaged) {
-			v.verdict.Lost, hit[fileOfCluster{newest.state.Cluster, id}] = append(v.verdict.Lost, f.names()...), false
+	for key, f := range s.files.All() {
+		if f.size < f.Size || len(v.unsound) > 0 && slices.ContainsFunc(s.whole(f).needed(), func(x extent) bool { return v.isDamaged(x.block) }) {
+			v.verdict.Lost = append(v.verdict.Lost, f.names()...)
+			hit.Delete(s.Cluster + key)
 		}
 	}
-	for id, isHit := range hit {
-		if isHit {
-			v.verdict.LostEarlier = append(v.verdict.LostEarlier, names[id]...)
-		}
+	for key := range hit.All() {
+		last, _ := names.Get(key)
+		v.verdict.LostEarlier = append(v.verdict.LostEarlier, last...)
 	}
 	slices.Sort(v.verdict.Lost)
 	slices.Sort(v.verdict.LostEarlier)
-	return nil
+	return newest.Err()
 }
 
-func (v *verification) isDamaged(x extent) bool {
-	if x.block == nil {
-		return false
-	}
-	sound, checked := v.checked[*x.block] // A backup may have added it meanwhile.
-	return checked && !sound
+func (v *verification) isDamaged(b *block) bool {
+	return b != nil && v.unsound[blockPlace{b.Pack, b.Offset}]
 }
 
 // note returns any error that is no damage.
@@ -121,34 +121,43 @@ func (v *verification) note(err error) error {
 	return nil
 }
 
-// checkIndex checks the copies and all blocks, and then visits the lines.
-func (v *verification) checkIndex(ctx context.Context, name indexName, copies int, visit func(*line, *index)) error {
+// checkIndex checks the copies and all blocks, and visits each line once its blocks are checked.
+func (v *verification) checkIndex(ctx context.Context, name indexName, copies int, blocks *blockTable, visit func(*line, *index)) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer blocks.Clear()
 	var sound *index
 	for number := 1; number <= copies; number++ {
-		if x, err := v.archive.readCopy(ctx, name, number); err == nil {
-			sound = x
-		} else if err := v.note(err); err != nil {
+		switch x, err := v.archive.readCopy(ctx, name, number); {
+		case v.note(err) != nil:
 			return err
+		case err != nil:
+		case sound == nil:
+			sound = x
+			sound.beginParsing(ctx)
+		default:
+			x.sealed.Close()
 		}
 	}
 	if sound == nil {
 		return nil
 	}
-	err := sound.parse()
-	if err == nil {
-		err = eachAtOnce(sound.blocks, func(b *block) error { return v.checkBlock(ctx, b) })
-	}
-	for _, l := range sound.files {
-		visit(l, sound)
-	}
-	return err
+	return sound.eachBatch(blocks, func(lines []*line) error {
+		err := eachAtOnce(blocksIn(lines), func(b *block) error { return v.checkBlock(ctx, b) })
+		for _, l := range lines {
+			visit(l, sound)
+		}
+		return err
+	})
 }
 
 func (v *verification) checkBlock(ctx context.Context, b *block) error {
 	_, err := v.archive.readBlock(ctx, b)
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	v.checked[*b] = err == nil
+	if err != nil {
+		v.unsound[blockPlace{b.Pack, b.Offset}] = true
+	}
 	v.verdict.Bytes += b.Length
 	v.progress(v.verdict.Bytes)
 	return v.note(err)

@@ -12,8 +12,9 @@ import (
 // outdate has the next round look at all files, and store their descriptions again.
 func (s *state) outdate() {
 	s.Cursor = ""
-	for _, f := range s.files {
+	for key, f := range s.files.All() {
 		f.Stamp = 0
+		s.files.Put(key, f)
 	}
 }
 

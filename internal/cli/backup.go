@@ -91,6 +91,7 @@ func (b *backupRun) run(cmd *cobra.Command, c *client.Client, args []string) err
 		return err
 	}
 	job := &backup.Job{Archive: archive, Client: c, RetryFor: b.retryFor, Full: b.full, Warn: func(err error) { warnf(cmd, "%v", err) }}
+	defer job.Close()
 	defer func() { job.Client.Close() }()
 	for {
 		next := time.Now().Add(b.interval)

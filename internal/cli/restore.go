@@ -73,6 +73,7 @@ func (r *restoreRun) run(cmd *cobra.Command, archive *backup.Archive) error {
 	if spinner.finish(); err != nil {
 		return err
 	}
+	defer point.Close()
 	for _, damage := range point.Damage {
 		warnf(cmd, "%v. Files that changed in it may be older, missing, or back from deletion", damage)
 		r.damaged = true
@@ -81,6 +82,9 @@ func (r *restoreRun) run(cmd *cobra.Command, archive *backup.Archive) error {
 		return err
 	}
 	selection := point.SelectNames(r.wants)
+	if err := point.Err(); err != nil {
+		return err
+	}
 	for _, name := range point.Unread {
 		if r.wants(name) {
 			warnf(cmd, "%q: the cluster had lost some of its bytes, so the backup has an older version or none", name)

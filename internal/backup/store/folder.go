@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -32,12 +33,21 @@ func (f Folder) Prepare(_ context.Context, folders ...string) error {
 
 // Put implements [Store].
 func (f Folder) Put(_ context.Context, name string, content []byte) error {
+	return f.put(name, bytes.NewReader(content))
+}
+
+// PutFrom implements [Store].
+func (f Folder) PutFrom(_ context.Context, name string, content *io.SectionReader) error {
+	return f.put(name, content)
+}
+
+func (f Folder) put(name string, content io.Reader) error {
 	folder, base := filepath.Split(f.path(name))
 	file, err := os.CreateTemp(folder, base+Partial)
 	if err != nil {
 		return err
 	}
-	if _, err = file.Write(content); err == nil {
+	if _, err = io.Copy(file, content); err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -68,7 +78,11 @@ func (f Folder) Get(_ context.Context, name string, offset, length int64) ([]byt
 		return nil, err
 	}
 	defer file.Close()
-	content := make([]byte, length)
+	info, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	content := make([]byte, max(min(length, info.Size()-offset), 0))
 	count, err := file.ReadAt(content, offset)
 	if errors.Is(err, io.EOF) {
 		err = nil

@@ -68,13 +68,22 @@ func (s *S3) String() string { return "s3://" + s.Bucket + "/" + s.Prefix }
 // Prepare implements [Store]. The bucket must exist.
 func (s *S3) Prepare(context.Context, ...string) error { return nil }
 
-// Put implements [Store]. Every service checks an MD5, and those that lock objects demand one.
+// Put implements [Store].
 func (s *S3) Put(ctx context.Context, name string, content []byte) error {
-	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	return s.PutFrom(ctx, name, io.NewSectionReader(bytes.NewReader(content), 0, int64(len(content))))
+}
+
+// PutFrom implements [Store]. Every service checks an MD5, and those that lock objects demand one.
+func (s *S3) PutFrom(ctx context.Context, name string, content *io.SectionReader) error {
+	const bytesPerTimeout = 64 << 20
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout*time.Duration(1+content.Size()/bytesPerTimeout))
 	defer cancel()
-	sum := md5.Sum(content)
-	stored, err := s.client.PutObject(ctx, s.Bucket, s.Prefix+name, bytes.NewReader(content), int64(len(content)),
-		base64.StdEncoding.EncodeToString(sum[:]), "", minio.PutObjectOptions{DisableContentSha256: true})
+	sum := md5.New()
+	if _, err := io.Copy(sum, io.NewSectionReader(content, 0, content.Size())); err != nil {
+		return err
+	}
+	stored, err := s.client.PutObject(ctx, s.Bucket, s.Prefix+name, content, content.Size(),
+		base64.StdEncoding.EncodeToString(sum.Sum(nil)), "", minio.PutObjectOptions{DisableContentSha256: true})
 	if err == nil && stored.ETag == "" {
 		err = errNoETag
 	}

@@ -1,7 +1,10 @@
 // Package store is where a backup lies: a folder, or a prefix in an S3 service.
 package store
 
-import "context"
+import (
+	"context"
+	"io"
+)
 
 // Whole is the length that reads an object to its end.
 const Whole = -1
@@ -14,6 +17,8 @@ type Store interface {
 	Prepare(ctx context.Context, folders ...string) error
 	// Put stores an object durably, and whole or not at all.
 	Put(ctx context.Context, name string, content []byte) error
+	// PutFrom is Put for content that need not fit into memory.
+	PutFrom(ctx context.Context, name string, content *io.SectionReader) error
 	// Get returns a range of an object, or as much of that as there is. If there is no object, the error is [io/fs.ErrNotExist].
 	Get(ctx context.Context, name string, offset, length int64) ([]byte, error)
 	// List returns the names in a folder, without the folder's, in any order.
