@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -62,7 +63,7 @@ func TestABackupThatSpillsHasTheFilesOfItsSource(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, s, job := newSpillingJob(t, seed)
 			if seed%2 == 1 {
-				identity, err := age.GenerateX25519Identity()
+				identity, err := age.GenerateHybridIdentity()
 				must(t, err)
 				w.key, err = ParseKey([]byte(identity.String()))
 				must(t, err)
@@ -211,7 +212,7 @@ func TestAFailedTemporaryFolderYieldsNoPointAndNoRestore(t *testing.T) {
 	tree, err := localtree.Open(t.TempDir())
 	must(t, err)
 	defer tree.Close()
-	must(t, os.RemoveAll(os.TempDir()))
+	must(t, os.Rename(os.TempDir(), filepath.Join(t.TempDir(), "away")))
 	for range 50 {
 		s.change()
 	}

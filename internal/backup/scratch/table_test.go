@@ -35,7 +35,7 @@ func TestATableIsASortedMap(t *testing.T) {
 		table := NewTable(space, limit, texts)
 		someKey := func(longest int) (key string) {
 			for range random.IntN(longest + 1) {
-				key += string("\x00ab\xff"[random.IntN(4):][:1])
+				key += "\x00ab\xff"[random.IntN(4):][:1]
 			}
 			return "k" + key
 		}
@@ -102,7 +102,7 @@ func TestAFailureOfTheFolderIsReported(t *testing.T) {
 	defer space.Close()
 	set := NewSet(space, 0)
 	set.Add("a")
-	if err := os.RemoveAll(os.TempDir()); err != nil {
+	if err := os.Rename(os.TempDir(), filepath.Join(t.TempDir(), "away")); err != nil {
 		t.Fatal(err)
 	}
 	set.Add("b")
