@@ -19,7 +19,7 @@ type Codec[V any] struct {
 	Decode func([]byte) (V, error)
 }
 
-// Table is a sorted map. It keeps its latest changes in memory, and moves them to a disk once they outweigh a limit.
+// Table is a sorted map, whose keys are not empty. It keeps its latest changes in memory, and moves them to a disk once they outweigh a limit.
 // So whoever changes what a value points to must put it again. It is safe for concurrent use.
 type Table[V any] struct {
 	space *Space
@@ -188,7 +188,7 @@ func (t *Table[V]) Within(prefix string) iter.Seq2[string, V] {
 		if stored != nil {
 			defer func() { t.space.note(stored.Close()) }()
 		}
-		valid, more := stored != nil && stored.SeekGE([]byte(prefix)), true
+		valid, more := stored != nil && seek(stored, prefix), true
 		emit := func(key string, value V) {
 			more = t.space.Err() == nil && strings.HasPrefix(key, prefix) && yield(key, value)
 		}
@@ -216,6 +216,14 @@ func (t *Table[V]) Within(prefix string) iter.Seq2[string, V] {
 			emitStored()
 		}
 	}
+}
+
+// seek avoids an empty key, at which Pebble's own checks panic under the race detector.
+func seek(stored *pebble.Iterator, key string) bool {
+	if key == "" {
+		return stored.First()
+	}
+	return stored.SeekGE([]byte(key))
 }
 
 // Clear empties the table, and frees its disk. Nobody may be in [Table.All].

@@ -53,7 +53,7 @@ func TestATableIsASortedMap(t *testing.T) {
 					t.Fatalf("seed %d, step %d: %q has %q, %v, not %q, %v", seed, step, key, got, found, want, there)
 				}
 			default:
-				prefix, before := someKey(2), maps.Clone(model)
+				prefix, before := []string{"", someKey(2), someKey(2)}[step%3], maps.Clone(model)
 				want := slices.DeleteFunc(slices.Sorted(maps.Keys(model)), func(key string) bool { return !strings.HasPrefix(key, prefix) })
 				var got []string
 				for key, value := range table.Within(prefix) {
