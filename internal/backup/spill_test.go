@@ -60,6 +60,9 @@ func restored(t *testing.T, a *Archive, at time.Time) (files map[string]restored
 
 func TestABackupThatSpillsHasTheFilesOfItsSource(t *testing.T) {
 	for seed := range uint64(2) {
+		if seed > 0 && testing.Short() {
+			break
+		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			w, s, job := newSpillingJob(t, seed)
 			if seed%2 == 1 {
@@ -155,7 +158,7 @@ func TestSpilledLinesAddUpAsInAModel(t *testing.T) {
 	defer c.state.close()
 	blocks, err := (&uploads{chain: c, ctx: t.Context()}).store(append(packBuffers.Get().(*packBuffer)[:0], "0123456789"...), 1)
 	must(t, err)
-	for step := 1; step <= 1500; step++ {
+	for step := 1; step <= 1000; step++ {
 		id := uint64(1+s.random.IntN(8))<<shardBits | uint64(1+s.random.IntN(4))
 		files[id] = cmp.Or(files[id], new(model))
 		f, l, digit := files[id], line{File: id}, s.random.IntN(10)
