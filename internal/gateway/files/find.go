@@ -152,17 +152,14 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 
 // fetchPages takes a long layout from the shard at once, so that a slow client
 // keeps no view open there, and a change of leader cannot break its read.
-func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) (err error) {
-	var found *catalog.Answer
-	weight := scanWeight(v.first)
-	permit, atOnce := f.scans.TryAcquire(flowKeyOf(ctx), weight)
-	defer permit.Release()
-	if !atOnce {
-		found, v.first.Extents = v.first, nil
-		if err := permit.Grow(ctx, weight); err != nil {
-			return err
-		}
+func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) error {
+	found, weight := v.first, scanWeight(v.first)
+	found.Extents = nil
+	permit, err := f.scans.Acquire(ctx, flowKeyOf(ctx), weight)
+	if err != nil {
+		return err
 	}
+	defer permit.Release()
 	v.first, fileQuery.Limit = nil, catalog.MaxPage
 	var slabs []uint64
 	err = f.scan(ctx, shard, fileQuery, found, func(page *catalog.Answer) error {
@@ -200,10 +197,10 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 	return err
 }
 
-// scan visits the pages of a layout. If its read has found a version and then waited, that version stands, as long as the file has its bytes.
-// Otherwise a read of a busy log's end would grow while it waits, and so make the next wait longer still (journal/coming-back-from-a-stall.md).
+// scan visits the pages of a layout. The version that its read has found stands, as long as the file has its bytes.
+// Otherwise a read of a busy log's end would grow while it waits for its turn and for the shard, and so make the next wait longer still (journal/coming-back-from-a-stall.md).
 func (f *finder) scan(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, found *catalog.Answer, visit func(*catalog.Answer) error) error {
-	if found == nil || fileQuery.Detail || fileQuery.Period != nil {
+	if fileQuery.Detail || fileQuery.Period != nil {
 		return f.meta.Scan(ctx, shard, fileQuery, visit)
 	}
 	asFound, then := fileQuery.CloneVT(), found.Result.Info
