@@ -121,6 +121,8 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [the stall of new connections, and other convoys](the-stall-of-new-connections.md)
 - [storms of new connections, and leaving a gateway](storms-of-connections.md)
 - [coming back from a stall](coming-back-from-a-stall.md)
+- [reads in an overload of writes](reads-in-an-overload.md)
+- [a load's first second, and what is left in the gateway](the-first-second.md)
 - [the stalls of a full heap](the-stalls-of-a-full-heap.md), and [the leader's pause](the-leaders-pause.md)
 - [where an append's time goes](where-the-time-goes.md)
 - [the gateway's collections](the-gateways-collections.md)

@@ -27,7 +27,7 @@ const (
 	samplePause = task.Grain / 4
 	// calmSamples is over how many samples a load is measured that has not filled the threads. Each change stops the world.
 	calmSamples = 40
-	// So many further connections since the threads were last set show that a load is about to begin, or has been held up.
+	// So many further connections since the threads were last set show that a load is about to begin, or has been held up (journal/the-first-second.md).
 	arrivingConnections = 100
 )
 
