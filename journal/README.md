@@ -163,6 +163,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 ## Operating it
 
 - [backups](backup.md)
+- [a backup's memory](backup-memory.md)
 - [the trash](trash.md)
 - [retention](retention.md)
 - [usage and quotas](quotas.md)
