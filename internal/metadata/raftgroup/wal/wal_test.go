@@ -19,6 +19,8 @@ type wordList struct {
 	words   []string
 	frames  int // replayed or written
 	err     error
+	stop    func()
+	closed  bool
 }
 
 func (w *wordList) Encode(writes []string) Payload {
@@ -47,8 +49,10 @@ type fixture struct {
 	disk     *sim.Disk
 }
 
-func play(t *testing.T, script func(f fixture)) {
-	for seed := range uint64(50) {
+func play(t *testing.T, script func(f fixture)) { playSeeds(t, 50, script) }
+
+func playSeeds(t *testing.T, seeds uint64, script func(f fixture)) {
+	for seed := range seeds {
 		world := sim.NewWorld(seed)
 		if err := world.Run(func(director *sim.Process) { script(fixture{world, director, world.NewDisk()}) }); err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
@@ -74,8 +78,12 @@ func (f fixture) start(segmentBytes int64) *wordList {
 		})
 		f.check(err == nil, "Open: %v", err)
 		f.check(log.Start(w) == nil, "Start failed")
-		w.log = log
-		w.err = log.Run(context.Background())
+		ctx, stop := context.WithCancel(context.Background())
+		defer stop()
+		w.log, w.stop = log, stop
+		if w.err = log.Run(ctx); w.err == nil {
+			w.err, w.closed = log.Close(), true
+		}
 	})
 	f.sleep(time.Second)
 	return w
