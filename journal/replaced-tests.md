@@ -1946,11 +1946,14 @@ The network now changes the keys once, at the outage. The cases and their expect
 A second model **accepted it,** by reading. No key from before the outage is known after it, which is all that the cases need. The old network also failed a repeat within the key's life, which the client may make.
 If the client's keys were ever in lower case, nothing would be forgotten, and the case "alone, landed" would fail rather than pass in vain.
 
-## A stop beside clients that read nothing: awaits a second reader
+## A stop beside clients that read nothing
 
 `TestClientsThatReadNoAnswersDoNotDelayAStop` stopped its server two seconds after the last client had sent its 700 requests. On a slow machine, under the race detector,
 the server was then still making 56,000 answers of 32 KiB, so the test timed that work, and failed in two runs of six. It now waits until no request has begun for two seconds, as is so at once on a quick machine.
 The clients, the requests and the limit of 8 s are the same. At a load of 100 on 18 cores, six stops under the detector took 2.1 to 2.2 s. With the old fault put back, both cases fail, after 14 and 22 s.
+
+A second model **accepted it.** The longer wait cannot empty the server first, as a client that reads nothing is dropped only after five minutes, and both stops took the whole grace of 2 s.
+It also took out the closing of the bare socket, and both cases failed, after 18 and 22 s.
 
 ## The bytes that a small cold read fetches
 
@@ -1960,4 +1963,6 @@ A store's disk is read without an answer being sent only by a verification or th
 
 The test now counts what the stores send, by `quarry_store_served_bytes_total`, with repacking paused for those reads. Its reads and limits are the same.
 That would miss a store that reads more than it sends, so `TestASmallReadOfAColdFileTakesLittleFromTheDisks` holds the disks to the same limits, in simulated time. No other test used that counter.
-**No second reader has checked this yet.**
+
+A second model **accepted it,** by reading both tests and running the simulated one. Offsets, sizes, the floor of 64 KiB and the median of 512 KiB are unchanged, and the floor fails if the new counter stands still.
+The old counter also counted the program's own reads, not the kernel's, so the simulated disk sees the same. The pause of repacking ends before the part that needs it.
