@@ -38,12 +38,13 @@ func cgroupAllowance(logger *slog.Logger) allowance {
 // program's code, its sockets' buffers and its dirty pages, which the cgroup counts too.
 func (a allowance) collectorLimit(role config.Role, hotImageBytes func() int64) func(usedBytes int64) int64 {
 	ceiling := int64(a - a/4)
+	var meta metaLimit
 	return func(usedBytes int64) int64 {
 		switch role {
 		case config.Gateway:
 			return min(memoryLimit(usedBytes), ceiling)
 		case config.Meta:
-			return min(metaMemoryLimit(usedBytes)+roomForHotFiles(hotImageBytes()), ceiling)
+			return min(meta.next(usedBytes, hotImageBytes()), ceiling)
 		default:
 			return ceiling
 		}

@@ -32,6 +32,16 @@ type heapState struct {
 	justCollected bool
 }
 
+// loadedHalfLife is how slowly a node gives memory back while its load lasts. What it gives back it must fault in again, as small
+// pages and as fast as it allocates (journal/the-leaders-pause.md).
+const loadedHalfLife = 30 * time.Minute
+
+// collectsOften reports whether garbage soon fills some room.
+func (s heapState) collectsOften(headroomBytes float64) bool {
+	const seconds = 20
+	return seconds*s.garbagePerSecond > headroomBytes
+}
+
 // next returns the room for garbage.
 func (g *heapGoal) next(s heapState) (headroomBytes float64) {
 	const (
@@ -43,8 +53,11 @@ func (g *heapGoal) next(s heapState) (headroomBytes float64) {
 		secondsBetweenCollections = 6
 		// The runtime returns memory from 95 % of the limit on, and counts its own tables and the gaps between objects too.
 		usableShare = 0.8
-		halfLife    = time.Minute
 	)
+	halfLife := time.Minute
+	if s.collectsOften(g.bytes - s.liveBytes) {
+		halfLife = loadedHalfLife
+	}
 	headroom, least := s.liveBytes/2, s.liveBytes/2 // A small heap without many stacks is mostly buffers.
 	if s.liveBytes > usualHeadroomBytes || s.crowded {
 		headroom, least = max(s.cost*headroomBytesPerCPUSecond, secondsBetweenCollections*s.garbagePerSecond), usualHeadroomBytes
@@ -61,9 +74,9 @@ func (g *heapGoal) next(s heapState) (headroomBytes float64) {
 // A collection starts ahead of the goal. If the goal falls to where the heap is, one starts that is overdue, and all requests
 // stop to help with it (journal/the-leaders-pause.md). So while collections are frequent, it falls only just after one.
 func (s heapState) nextPercent(present int, headroomBytes float64) int {
-	const mostPercent, tolerance, frequentSeconds = 600, 0.05, 20
+	const mostPercent, tolerance = 600, 0.05
 	wanted := min(int(math.Ceil(100*headroomBytes/s.liveBytes)), mostPercent)
-	frequent := frequentSeconds*s.garbagePerSecond > s.liveBytes*float64(present)/100
+	frequent := s.collectsOften(s.liveBytes * float64(present) / 100)
 	if wanted < present && frequent && !s.justCollected || math.Abs(float64(wanted-present)) <= tolerance*float64(100+present) {
 		return present
 	}
@@ -165,4 +178,17 @@ func metaMemoryLimit(usedBytes int64) int64 {
 func roomForHotFiles(imageBytes int64) int64 {
 	const factor, stepBytes, mostBytes = 32, 128 << 20, 1 << 30
 	return min(factor*imageBytes/stepBytes*stepBytes, mostBytes)
+}
+
+// metaLimit adds those two. What is in use falls by a third at each checkpoint, so with many hot files the limit goes by its recent peak.
+type metaLimit struct{ usedBytes float64 }
+
+// next is called once a second.
+func (l *metaLimit) next(usedBytes, imageBytes int64) int64 {
+	room := roomForHotFiles(imageBytes)
+	if room == 0 {
+		l.usedBytes = 0
+	}
+	l.usedBytes = max(float64(usedBytes), l.usedBytes*math.Exp2(-1/loadedHalfLife.Seconds()))
+	return metaMemoryLimit(int64(l.usedBytes)) + room
 }

@@ -29,6 +29,36 @@ func TestTheHeapsGoalNeverMakesTheRuntimeReturnMemoryUnderASteadyLoad(t *testing
 	}
 }
 
+// The runtime also returns memory if the goal falls by a tenth in many small steps.
+func TestTheGoalStaysNearItsPeakWhileALoadLastsAndFallsAfterIt(t *testing.T) {
+	const mib, checkpointSeconds = 1 << 20, 15
+	random := rand.New(rand.NewPCG(5, 6))
+	var goal heapGoal
+	var limit metaLimit
+	s, peak := heapState{cost: 0.3}, 0.0
+	step := func(liveMiB, garbageMiB int, imageBytes int64) float64 {
+		s.at, s.liveBytes, s.garbagePerSecond = s.at+time.Second, float64(liveMiB)*mib, float64(garbageMiB)*mib
+		s.limitBytes = float64(limit.next(int64(s.liveBytes)+100*mib, imageBytes))
+		return s.liveBytes + goal.next(s)
+	}
+	for second := range 3600 {
+		garbage := 120 + random.IntN(30)
+		if second%60 == 0 {
+			garbage *= 2
+		}
+		now := step(650+20*(second%checkpointSeconds)+random.IntN(20), garbage, 1<<30)
+		if peak = max(peak, now); now < 0.92*peak || s.limitBytes > 2560*mib {
+			t.Fatalf("second %d: the goal is %.0f MiB after %.0f, with %+v", second, now/mib, peak/mib, s)
+		}
+	}
+	for range 120 {
+		step(500, 1, 1<<30)
+	}
+	if now := step(500, 1, 1<<30); now > 900*mib || limit.next(500*mib, 0) != metaMemoryLimit(0) {
+		t.Errorf("two minutes after the load the goal is %.0f MiB, and the limit goes by %.0f", now/mib, limit.usedBytes/mib)
+	}
+}
+
 // The model's runtime collects when nine tenths of the room for garbage are used.
 func TestNoCollectionStartsOverdueUnderALoad(t *testing.T) {
 	const mib = 1 << 20
