@@ -19,6 +19,10 @@ Each row includes those above it. All runs are `bench appends --quick --batch 25
 | 1 | 34 %, unsent | 8,716 | 212,000 |
 | 2 and 3 | 3.7 %, unsent | 6,900 | 210,000 |
 | 4 | **none** | 330 | **136,000** |
+| 5, void: the host withheld 2.8 cores | none | 39 | 162,000 |
+
+At 200,000 a second, with all five and 0.54 cores withheld, no read failed, their first byte took 287 ms at p99, and 0.08 % of the appends got 429. The appends' p99 by ten seconds was 688, 121 and 129 ms.
+With 2c46a21f nothing had failed, the first byte took 1,065 ms, and those p99s were 45, 123 and 473. Each is one run.
 
 On ten cores of a busy machine with data in memory, 140,000 a second for 22 s, which is too short for most queues to end in failures:
 
@@ -30,7 +34,7 @@ On ten cores of a busy machine with data in memory, 140,000 a second for 22 s, w
 | 4 | 0, 0 | 30, 2,654 | 81, 71 |
 | 5 | 0, 0 | 123, 46 | 85, 102 |
 
-**The price is a third of the writes in such an overload,** since the tails are now served, and take the cores. Without reads that grow with the latency, none of this comes into play.
+**The price is about a third of the writes in such an overload,** since the tails are now served, and take the cores. Without reads that grow with the latency, none of this comes into play.
 With single appends at 45,000 a second and the meta nodes paused for 0.2 s four times, changes 1 to 3 left the p99 as it was: 200 ms against 213. A second pair is void, as another job had the same cores.
 
 ## What is left
