@@ -45,7 +45,8 @@ Seconds 50 to 148 of `appends --rate 40000 --duration 150s --quick`, with ten co
 | the other | 525; 0 | 114; 14 | 19; 11 | 1,230; 1,357 |
 | the gateway | 368; 0 | 39; 2 | 11; 0.4 | 1,231; 1,295 |
 
-The price is the followers' memory. The machine was too busy for those runs' latencies to mean anything. That these faults made the stall at 130,000 is an inference.
+The price is the followers' memory. The machine was too busy for those runs' latencies to mean anything. That these faults made the stall at 130,000 is an inference:
+the one run at that rate since then was void, with 2.7 cores stolen, and fell behind. Its stalls had no bursts of faults in a meta node.
 
 ## The end of a period of receipts
 
@@ -61,6 +62,6 @@ Now two large drains run at a time, which was not timed, and files shrink by 4 M
 
 - *A new layer of the receipts' index.* First touching 5 MB took 2 to 4 ms, and the recorded run at full size had no slow commit at the start of a period. Nothing was built for it.
 - **Memory.** The heap's limit is 1,984 MiB until 832 are in use, and rises by twice the excess. Outside it the index takes 4 MB for each 1,000 appends a second, after 15 minutes. No run has shown an hour.
-  A build that kept receipts for only three to six minutes stayed at 2.0 to 2.6 GB from the fifth to the tenth minute, but in a void run that was behind throughout.
+  A build that kept receipts for only three to six minutes peaked at 1,975 to 2,608 MiB in each minute from the fifth to the tenth, but in a void run that was behind throughout.
 - **CPU was not cut.** The leader's profile has no peak: applying 31 %, queries 19, system calls 9, witnesses 8, and Pebble's lookups 7 within the first two. It allocates 2.6 kB an append, and copies each command six times.
 - **The network was not cut.** With three meta nodes at 40,000 a second the leader sent 690 bytes an append: 94 to each follower, about 95 to each of three witnesses, 121 to the gateway and 100 to the repacker.
