@@ -79,3 +79,5 @@ With those comparisons taken out of the suite, so that only statuses and codes c
 | tags, attributes | 35 | 1 | 3 | not run since they were added; buckets have no tags |
 | CORS, websites, forms | 75 | 0 | 0 | not run since CORS was added; the others are not supported |
 | routing | 8 | 0 | 0 | they expect an unsigned request to be routed before it is refused, and 400 for a very long header |
+
+On 2c46a21f, the unchanged suite passed 170 of 687, in one run. The comparison by codes alone was not repeated.
