@@ -741,3 +741,69 @@ Nine stores in three racks, with repacking under way. No real hard disk has been
 
 The first is `go test -v -run TestAFewSSDs ./internal/storage/placement`. The second is `quarry bench appends --quick --rate 300 --files 300 --duration 60s`
 on three cores of a busy machine, with all folders in memory. `strace` delayed each fsync and read of the six stores by 10 ms. Without their class, the p99 was 61 ms.
+
+## Runs after 2c46a21f
+
+Every run is listed. Virtual machine, 32 vCPUs (AMD EPYC), one disk. Times in ms. CPU is µs an append in gateway, meta nodes, stores, repacker. Disk is kB an append.
+Stolen is cores on average; over 1 is void. Both builds have the newer driver, on ten cores unless said. `--quick` runs give **no verdict of settled**. No answer was wrong and no request failed unless said.
+
+### Machine 1: 87df9c45 and 2c46a21f alternately, one run each, all `--quick`
+
+Warm-up (2c46a21f, 90,000 for 20 s): p50 18.6, p99 198, stolen 0.21.
+
+    UP_FLAGS='--meta 5 --replicas 5 --gateways 4 --shards N' scripts/bench.sh appends --quick --rate R --duration D    # DRIVER_CORES=7 above 5,000
+
+| commit | shards | rate; seconds | p50 | p99 | CPU | disk | stolen |
+|---|--:|---|--:|--:|---|--:|--:|
+| 87df9c45 | 16 | 5,000; 15 | 11.3 | 20 | 376, 953, 443, 18 | 24.9 | 0.03 |
+| 87df9c45 | 64 | 5,000; 15 | 12.4 | 21 | 351, 938, 398, 11 | 23.4 | 0.03 |
+| 2c46a21f | 16 | 5,000; 15 | 7.6 | 12 | 319, 671, 359, 13 | 18.7 | 0.02 |
+| 2c46a21f | 64 | 5,000; 15 | 8.0 | 15 | 330, 747, 373, 6 | 19.7 | 0.04 |
+| 87df9c45 | 16 | 50,000; 30 | 27.0 | 381 | 134, 127, 57, 15 | 8.26 | 2.23: void |
+| 2c46a21f | 16 | 100,000; 40 | 17.0 | 43 | 64, 65, 24, 12 | 4.18 | 0.06 |
+| 2c46a21f | 64 | 80,000; 40 | 18.6 | **60** | 67, 98, 28, 14 | 5.34 | 0.01 |
+
+    scripts/failover.sh KILL --rate R    # or STOP. R is 70 % of each build's settled rate
+
+| commit | rate | the leader is | groups it led | longest pause | back: answers; caught up, s | p99 of the run | stolen |
+|---|--:|---|--:|--:|---|--:|--:|
+| 87df9c45 | 35,000 | killed | 6 | 141 | 0.3; 0.7 | 23 | 0.01 |
+| 2c46a21f | 63,000 | killed | 16 | 186 | 0.5; 1.5 | 28 | 0.00 |
+| 2c46a21f | 63,000 | frozen | 16 | 615 | 0.1; 0.8 | 453 | 0.01 |
+| 87df9c45 | 35,000 | frozen | 6 | 629 | 0.0; 0.6 | 144 | 0.01 |
+
+Batches: 2c46a21f, `--rate 200000 --batch 256 --duration 30s --quick`: p50 22.3, p99 **451** (45, 123, 473 by ten seconds), first byte p99 1,065, CPU 25, 30, 12, 10, disk 2.51, stolen 0.01. The probe's slowest fsync rose from 13 to 90.
+
+### Machines 2 and 3: one run each, `--quick` but for ingest
+
+28e4f1e3 has checkpoints beside the log and no overdue collections. 31aca78f, cf63fb39 and 2986e84f are trial builds.
+
+| commit | load | p50 | p99 | first byte p99 | CPU | disk | stolen | |
+|---|---|--:|--:|--:|---|--:|--:|---|
+| 31aca78f | 90,000; 28 s, profiled, the machine's first | 21.8 | 176 | | 67, 55, 22, 13 | | 1.35: void | |
+| 31aca78f | 300,000, `--batch 256`; 40 s | 74 | 1,319 | 11,469 | 37, 33, 14, 13 | 2.40 | 0.35 | 211,722 got through; 29 % of appends got 429; 34 % of reads failed |
+| 2986e84f | 100,000; 240 s | 14.8 | 31 | | | | 0.04 | |
+| 28e4f1e3 | warm-up, 90,000; 12 s | 20.6 | 188 | 126 | 68, 53, 20, 9 | 2.46 | 0.60 | |
+| cf63fb39 | 300,000, `--batch 256`; 40 s | 48 | 1,139 | 10,224 | 35, 31, 14, 12 | 2.39 | 0.04 | 210,037 got through; 30 % got 429; 3.7 % of reads failed |
+| 28e4f1e3 | 130,000; 100 s | 15.7 | **88** | 42 | 59, 41, 17, 13 | 2.80 | 0.02 | by 10 s: 142 36 29 31 35 36 32 95 191 55 |
+| 28e4f1e3 | 150,000, `--batch 256`; 40 s | 17.7 | 37 | 18 | 21, 33, 13, 10 | 2.41 | 0.01 | |
+| 28e4f1e3 | `--rate 15000 --size long --pulse 1s --connections 1000`, 154 MB/s; 30 s | 14.0 | 38 | 24 | 103, 69, 46, 63 | 12.8 | 0.00 | |
+| 28e4f1e3 | `ingest --rate 1500000`; 30 s | | **226** | 42 | 32 MB a CPU second | | 0.00 | by 10 s: 67 36 264; the probe's slowest fsync 50 |
+
+### Machine 4: trial builds
+
+The p99 of the first second at 100,000 (4 s loads, alternately; stolen): 7d78aa78 248 (1.01: void), 142 (0.04), 143 (0.07), 125 (0.08); ee2f4a91 99 (0.19), 66 (0.07), 68 (0.03), 81 (1.28: void).
+ee2f4a91, 300,000 in batches for 40 s: 136,259 got through, 55 % got 429, p50 127, p99 3,162; no read failed, first byte p99 1,556; CPU 74, 43, 21, 14; stolen 0.18.
+
+### Machine 5: a trial build
+
+5a579bb5 (drops receipts early), 100,000 for 570 s: **void**, 8.3 stolen; p50 10,027, 13.3 million appends failed.
+
+### Machine 6: trial builds, `--quick --keep`
+
+| commit | load | p50 | p99 | first byte p99 | CPU | disk | stolen | |
+|---|---|--:|--:|--:|---|--:|--:|---|
+| 60b56fff | warm-up, 90,000; 6 s | 18.0 | 190 | 136 | 66, 51, 19, 7 | 2.29 | 0.13 | |
+| 00392c5c | 200,000, `--batch 256`; 30 s | 29.4 | 631 | 287 | 29, 33, 14, 11 | 2.25 | 0.54 | 0.08 % got 429; no read failed |
+| 00392c5c | 300,000, `--batch 256`; 40 s | 62 | 2,474 | 594 | 49, 36, 16, 12 | 2.36 | 2.76: void | 162,231 got through; no read failed |
+| 60b56fff | 130,000; 100 s | 2,474 | 7,700 | 132 | 72, 37, 16, 15 | 2.65 | 2.72: void | 122,616 got through |
