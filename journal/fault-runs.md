@@ -1926,3 +1926,21 @@ The same command, once, with the fix and at a load of 40 to 100: **every promise
 `test/api` failed twice in one run. A change of rules got 503, as a shard was overloaded; the gateway now tries that again. And three appends whose client had hung up were not stored, while the gateway had refused four requests.
 The likely reason is that a few long batches filled its limit, so that 32 requests sufficed for a refusal. A single write is now refused only among 1,024 requests. The package then passed once, beside the checks above.
 Why a shard of that cluster falls three seconds behind is not known. Eight places for a shard's commits, where there were three, may have a part in it.
+
+## Backups that spill, and narrowed stripes
+
+On f3d491c7, once each, with 77,000 to 168,000 real files in a cluster of 87df9c45. They had long and odd names, up to 1,735 sets of hard links, and 300 logs that grew and were cut over 16 passes.
+Each restore was compared with a local copy, by names, bytes and links. **Nothing differed.**
+
+| run | result |
+|---|---|
+| 87df9c45 and this program continue, verify and restore each other's backups, also after this one's prune | Held |
+| 72,000 deletions, then 30,000 new files, renames and links | Held, also encrypted |
+| `kill -9` of a first backup, and twice of `--follow`, while stores and meta nodes were paused | Held. The folder that was left had mode 700, and the next run removed it |
+| `$TMPDIR` is missing, full, or emptied in mid-round | The command failed and named the cause. After a missing or emptied folder, the next round was whole |
+| the tables' files are cut short in mid-restore | It stopped with that error after 18,141 right files, and a second run brought the rest |
+| a base of over 8 MiB, in a folder and in S3; a restore into a new cluster, and a backup of that | Held |
+| in simulated time, 48 seeds: 6 to 12 stores, with racks and hard disks, from three to all but one replaced, some with a further store dead or restarting | No stripe was rewritten in the last 15 of 40 quiet minutes. Each ended at its code's full width, with enough unmarked stores |
+
+Two earlier forms of that last script **failed** by their own faults: one called the rig wrongly, and one stopped so many stores that the panel had no majority.
+Not tried: a prune whose temporary folder fills, and narrowing in a cluster that is short of room.

@@ -1966,3 +1966,8 @@ That would miss a store that reads more than it sends, so `TestASmallReadOfACold
 
 A second model **accepted it,** by reading both tests and running the simulated one. Offsets, sizes, the floor of 64 KiB and the median of 512 KiB are unchanged, and the floor fails if the new counter stands still.
 The old counter also counted the program's own reads, not the kernel's, so the simulated disk sees the same. The pause of repacking ends before the part that needs it.
+
+## The backup's tests, after its tables left the memory
+
+A second model read the changes to five test files of `internal/backup`, and **accepted them.** They follow the new types, with the same cases and expectations.
+`countedReads` now counts each ranged read of an index as it counted a whole one, which is no less strict.
