@@ -1944,3 +1944,15 @@ Each restore was compared with a local copy, by names, bytes and links. **Nothin
 
 Two earlier forms of that last script **failed** by their own faults: one called the rig wrongly, and one stopped so many stores that the panel had no majority.
 Not tried: a prune whose temporary folder fills, and narrowing in a cluster that is short of room.
+
+## Checkpoints beside the log, and the end of a receipts' period, by a tester
+
+Two clusters of three meta nodes and four stores ran b7ddfee1 for 17 minutes, each under about 4,000 keyed appends a second. Names of 800 bytes made checkpoints frequent.
+When a meta node began to write a segment, it was paused, stopped, emptied or killed, alone or with one or both others. In the first cluster a start's segment counted too, so many faults struck a starting node.
+**Every answer was right,** over 289 faults, of which 16 left a draft unpublished. That was 8.1 million appends, each at its expected offset, a read after each batch, and all files at the end.
+1.5 million repeats got the first answer again, 189,000 of them after more than nine minutes. No node ended by itself. 136 new seeds of the simulation passed too.
+
+The folders were in memory, so no power was cut, and the side files that were looked at were far too small to be freed in steps. Only simulated tests cover those two. No replica was dropped.
+
+In simulated time, a leader whose own disk had paused took 16 batches of 2,000 puts and refused none, as `Overloaded` counts only saved entries. All were carried out.
+That was left, since a group's 32 MiB of uncommitted entries bound it. A load from many gateways on slow disks is thus shed later than before; that was not measured.
