@@ -12,7 +12,7 @@ About 480 machines are the fewest that have 400 stores, and the cells, gateways 
 One cell on 29 machines goes first, for a few minutes: do the present build and the scripts work, and how busy are the machines' hosts?
 
 The one cell had a p99 of 178 ms at 50,000 a second, and 36 to 52 ms when nearly idle. So the bound of 50 was lost before the large run began, which went on for the other answers.
-It had 485 machines for 50 minutes, or 657 core-hours. [docs/scaling.md](../docs/scaling.md) has the figures.
+It had 485 machines for 50 minutes, or 657 core-hours. [Its figures](scaling-before-the-rebuild.md) stand apart.
 
 ## Why each aim was missed
 

@@ -2,7 +2,7 @@
 
 `quarry bench appends` now [prints this table itself](../docs/performance.md#where-the-time-goes), from histograms that take one reading for a batch. All runs are on virtual machines with 32 vCPUs of an AMD EPYC and one disk.
 A run whose host withheld over one core on average is **void**. Times are in ms.
-[One cell on 22 machines](one-cell.md) has the same table, and is the largest cluster for which it was taken. The target's 400 stores have not run this code.
+[One cell on 22 machines](one-cell.md) and [400 stores](four-hundred-stores-again.md#where-the-time-went) have the same table.
 
 ## The main job at full size
 

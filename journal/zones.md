@@ -53,3 +53,17 @@ The roster now marks the stores that are still down, and the zone stays away whi
 - 6+3 in three zones has no margin during an outage. A code such as 5+4 would have, at 1.8 times the data for 1.5. It was not built.
 - A third zone that begins with one or two stores makes all stripes too wide, and they are repacked, as with a third rack.
 - A slab gets one move in each round of the rack scan, so a stripe that needs three takes three rounds.
+
+## The placement at two sizes
+
+The real placement chose the stores of 30,000 slabs, on servers of ten disks in twelve racks and three zones (`go test ./internal/storage/placement -run - -bench PickInZones -benchtime 30000x`).
+
+| disks | zones | copies that one zone would take with it | 6+3 stripes that it would | stripes with two fragments on a server | choosing a stripe's stores |
+|--:|---|--:|--:|--:|--:|
+| 360 | not declared | 5 % | 69 % | 0 | 21 µs |
+| 360 | declared | 0 | 0 | 0 | 17 µs |
+| 3,600 | not declared | 6 % | 72 % | 0 | 128 µs |
+| 3,600 | declared | 0 | 0 | 0 | 121 µs |
+
+The caps do not depend on the cluster's size. A shard finds the slabs that need to move by reading all its records, about two million an hour, and moves one copy of a slab in each such round.
+By extrapolation, giving zones to 1.5 PB in 280 million slabs and 64 shards takes at least three rounds of two hours, or as long as the copying takes.
