@@ -807,3 +807,38 @@ ee2f4a91, 300,000 in batches for 40 s: 136,259 got through, 55 % got 429, p50 12
 | 00392c5c | 200,000, `--batch 256`; 30 s | 29.4 | 631 | 287 | 29, 33, 14, 11 | 2.25 | 0.54 | 0.08 % got 429; no read failed |
 | 00392c5c | 300,000, `--batch 256`; 40 s | 62 | 2,474 | 594 | 49, 36, 16, 12 | 2.36 | 2.76: void | 162,231 got through; no read failed |
 | 60b56fff | 130,000; 100 s | 2,474 | 7,700 | 132 | 72, 37, 16, 15 | 2.65 | 2.72: void | 122,616 got through |
+
+### Machine 7: the baseline, and JetStream
+
+`DRIVER_CORES=8 scripts/bench.sh appends --rate 5000 --duration 10s --quick`, alternately, each with its own driver:
+
+| commit | p50 | p99 | CPU | stolen |
+|---|---|---|---|---|
+| 68a59f3 | 6.0, 5.6, 5.4 | 12, 11, 10 | 1,612, 1,604, 1,609 | 0.11, 0.04, 0.01 |
+| f41e6ba3 | 6.7, 6.6, 6.8 | 15, 11, 11 | 635, 602, 635 | 0.00, 0.00, 0.01 |
+
+So the median is **still longer than the baseline's.**
+
+`compare/run.sh -measure 10s quarry jetstream`, f41e6ba3, one run, stolen 0.01. 87df9c45 was not run beside it.
+
+| | Quarry | JetStream | ratio; aim |
+|---|--:|--:|---|
+| one writer: p50 / p99 | 2.62 / 3.9 | 1.50 / 2.2 | 1.7; 1.2: **missed** |
+| 1,000 a second: p50 / p99 | 3.64 / 6.0 | 2.24 / 3.5 | 1.6; 1.2: **missed** |
+| highest rate with p99 under 50 | 73,300 | 11,900 | 6.2; 12: **missed** |
+| servers' / driver's cores there | 10.0 / 4.3 | 7.2 / 1.5 | |
+| one file in order, 64 in flight | 15,100 | 12,700 | |
+| joined by the writer | 15,900 | 26,500 | |
+| idle: cores; MiB | 0.07; 279 | 0.05; 51 | |
+
+80,000 failed both of its tries, and 56,569 and 73,360 their first. That is below what `bench appends` settles; the cause was not looked for.
+
+### Machine 8: f2bc3446, looking for the rate, `--quick --keep`
+
+| rate; seconds | p50 | p99 | first byte p99 | CPU | disk | stolen | p99 by 10 s |
+|---|--:|--:|--:|---|--:|--:|---|
+| warm-up, 90,000; 6 | 15.9 | 203 | 117 | 62, 48, 17, 7 | 2.28 | 0.06 | |
+| 130,000; 100 | 18.2 | **104** | 57 | 59, 41, 19, 14 | 2.79 | 0.09 | 78 90 43 41 42 56 53 93 161 70 |
+| 150,000; 30 | 24.8 | **98** | 67 | 60, 34, 14, 11 | 2.58 | 0.18 | 110 75 93 |
+
+Both rates got through whole. Ten of the twelve worst stalls at 130,000 came with a collection in a meta node.
