@@ -38,8 +38,8 @@ COMPUTED      = $(filter $(SIMULATED),$(SHORTENED))
 LONGEST       = '^(TestPromisesHold(WhileTheClusterChanges|UnderFaults|ThroughAnUpgrade)|TestTheLastReleaseUpgradesNodeByNodeUnderLoad)$$'
 
 # The first have ten to thirty clusters each. Two take longest, and the others follow each other beside those.
-RACE_CLUSTERS = ./test/lifecycle ./test/upgrade ./client ./test/backup ./internal/migrate ./internal/cli ./test/audit
-RACE_APIS     = ./test/api ./test/s3
+RACE_CLUSTERS = ./test/lifecycle ./test/upgrade ./test/backup ./internal/migrate ./internal/cli ./test/audit
+RACE_APIS     = ./test/api ./test/s3 ./client
 RACE_COMPUTED = ./test/simulation ./internal/metadata/catalog ./internal/storage/placement
 
 # $(call packages_but,SOME,FIRST) lists all other packages. Go starts them in the order given, so the slowest should come first.
@@ -136,7 +136,7 @@ test-known-bugs:
 
 # The tests on test/rig skip themselves here. The detector slows the nodes so much that more packages at once would starve them.
 race:
-	$(GO_TEST) $(or $(TURNS),-p=6) -race -short $(call packages_but,$(RACE_CLUSTERS) $(RACE_APIS) $(RACE_COMPUTED),\
+	$(GO_TEST) $(or $(TURNS),-p=4) -race -short $(call packages_but,$(RACE_CLUSTERS) $(RACE_APIS) $(RACE_COMPUTED),\
 		./internal/gateway/s3api ./internal/metadata/raftgroup ./test/attacks ./internal/gateway/httpserver ./internal/mirror ./internal/storage/store)
 
 race-clusters:

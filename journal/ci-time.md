@@ -81,3 +81,12 @@ Every test that runs in memory also runs on the disk, without the detector. **Th
 *Wrong guess:* that idle clusters burn much. One takes 0.08 cores, and 0.3 under the detector. Parsing targets took 12 % of one simulated test and no longer allocates; the rest of that profile is flat.
 
 A failed stage used to print all its output, and one failure's 12 kB hid the next. Now only the end tells of failures, each with an equal share of 9 kB.
+
+## The first whole run of that schedule
+
+f2bc3446 took 34.5 minutes, beside a few small clusters of other tests. Only `race-clusters` failed, for two reasons:
+
+- Its folder in memory was closed to other users, as whom two tests of `internal/cli` run a command.
+- The Go client's tests share one cluster, which was starved while ten packages began at once. They now run with `race-apis`, on cores of their own, and `race` runs four packages at a time and not six.
+
+The four turns took 3, 12, 13 and 4.5 minutes. **The aim of 15 minutes is missed,** as the tests need more CPU than that allows.
