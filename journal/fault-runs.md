@@ -1956,3 +1956,17 @@ The folders were in memory, so no power was cut, and the side files that were lo
 
 In simulated time, a leader whose own disk had paused took 16 batches of 2,000 puts and refused none, as `Overloaded` counts only saved entries. All were carried out.
 That was left, since a group's 32 MiB of uncommitted entries bound it. A load from many gateways on slow disks is thus shed later than before; that was not measured.
+
+## The 95 reproductions, after the data path and the commit path were rebuilt
+
+On f2bc3446, by a model that wrote none of the code. **No old bug has come back: 93 are right, and two demand what has been withdrawn.**
+All ran with their folders on a real disk, at a load of up to 150. Before that, all but the four that flood a gateway ran with their folders in memory, at a load of up to 500. No script was changed for these verdicts.
+
+| case | verdict | why | on 87df9c45 |
+|---|---|---|---|
+| `copy-that-lacks-two-writes-stops` | **Wrong** in both runs | It demands that old meta folders go on, which is no longer promised. The read got 503, and the status named an old copy | the same |
+| `sync-from-ends-a-sliding-expiry-unnamed` | **Did not run,** in both | It demands exit code 0 from a copy of 01c5657, which now takes `--writers-stopped`. A copy of the script with that flag was right: the log was named, and kept its 25 lines | right |
+| `sync-stores-new-bytes-at-the-old-size` | **Did not run** in memory, at a load of some hundreds | The script changed its file only after `sync` had read it, so nothing was judged. Right in memory at a load of 40, and on the disk | not tried |
+| `given-up-copy-undoes-a-put-behind-haproxy` | **Did not run** at first, in both | Python lacked boto3, and then a library of it. With those it was right, in memory and on the disk | not tried |
+
+Under the three floods of memory the gateway peaked at 1,248 to 1,372 MiB, of the 2,048 that they allow. The scripts' controls were not run.
