@@ -72,3 +72,5 @@ The cause of the 146 was not kept. On hard disks a busy shard begins to merge af
 - The wait for enough stores counted the SSDs. So with three of those and six hard disks `reclaim` always named that wait, and stripes of 6+3 were never reclaimed.
 - A merge that was put off during an outage was not looked at again for an hour. The test of stripes found that.
 - `Weight` could not tell a slab that is full of chunks from one with a line index, so holds count their chunks.
+
+Without merging, the three rows of that model have a mean copy or fragment of 1.2 to 1.3, 1.4 to 1.5, and 5.3 to 5.6 MB.

@@ -72,3 +72,18 @@ Givers and takers are drawn by lot, so some went beyond their shares, and the ne
 | **both stop** | 0.94 | 0.93 | 0.95 |
 
 The test has one shard. Many shards together can still overshoot. Holding each to its part of the imbalance would mend that, but slow a rebalancing down by their number where one has most slabs.
+
+## The real rebuild, and the price of the spread
+
+One small run has been compared with the model. Two of 15 stores of class `hdd`, in memory, were killed beside 2,000 appends a second. Their 288 MB were rebuilt in 6.8 s, which is 42 MB/s where the model has 69 for a long rebuild.
+No append failed, but the machine was too busy to judge their latency. So expect up to twice these hours.
+
+The wider spread has a price. By calculation, among 2,880 disks:
+
+| compared with four rings of stores | copies | 6+3 stripes |
+|---|--:|--:|
+| sets of disks whose joint failure loses something | 18 times as many | 45 times as many |
+| how often disks that fail independently lose something | a fifth as often | a hundredth as often |
+| the chance of some loss if 1 % of all disks, in all zones, die at one instant | 17 % for 1 % | 21 % for 0.5 % |
+
+Each such loss is smaller in the same proportion. The failure of a host, a rack or a zone loses nothing either way.
