@@ -1970,3 +1970,17 @@ All ran with their folders on a real disk, at a load of up to 150. Before that, 
 | `given-up-copy-undoes-a-put-behind-haproxy` | **Did not run** at first, in both | Python lacked boto3, and then a library of it. With those it was right, in memory and on the disk | not tried |
 
 Under the three floods of memory the gateway peaked at 1,248 to 1,372 MiB, of the 2,048 that they allow. The scripts' controls were not run.
+
+## Long reads that keep their version, by a tester
+
+One cluster of f2bc3446, with four shards and two gateways, ran on two cores of a busy machine, with its folders in memory. Each run was made once. **Every answer was right.**
+
+| run | result |
+|---|---|
+| whole files, ranges and suffixes, beside appends, overwrites, truncations, puts, renames, deletions, expiries and repacks; 50 s, and 120 s with 10 kills and 6 pauses | 12,961 reads had the bytes of the version that they named, and none was older than a write that had been acknowledged. 12,044 were of files of over 512 extents, and 3,845 of over 4,096 |
+| four reads of 6,000 extents take 200 s, while their files are deleted, expire, are overwritten or cut, each with a repack | All had their version, whole |
+| a log grows and is repacked while its reads and searches wait behind 600 clients of the same key | 12 reads and 16 searches were whole and right. 24 reads got 429, and 14 searches did not say that they were done |
+| those clients read a file of 528 long pieces and then 30,000 tiny ones, which misleads `scanWeight`; three in ten hang up | The gateway peaked at 1.40 GB, and at 1.44 GB with 2,400 clients. That of 2c46a21f took 1.25 GB with 600. Every limit was back at zero afterwards |
+
+A lead from the code, not tried: a meta node keeps 256 views for long layouts, whoever asks. With such files one key may now have 44 through each gateway, where it had three. So through six gateways it might cause 429s for other keys' long layouts.
+Also not tried here: followers, exports and S3 on long layouts, and how much reads of up to 8 MiB of staged bytes slow a heavy load of writes.
