@@ -1995,7 +1995,7 @@ They ran side by side, with their folders in memory, at a load of up to 270. Eac
 | the history check, seed 905381, strict | Every promise held, in all five parts |
 | the 45 scripted cases | All right |
 | the scripts of earlier stalls: a moved slab, pipelines, 5,000 followers, `tail -F`, a follower that falls behind, a slow meta disk, a trickle of puts, a rebuild's fan-out | All passed |
-| every store's fsync takes 10 ms more, at 200 appends a second | **Failed** on a quiet machine: p50 was 29 ms and p99 57, where 50 is the bound. Without the delay they were 3.5 and 6.8. The cause was not looked for. A first run had no verdict, as its control was too slow under the load |
+| every store's fsync takes 10 ms more, at 200 appends a second | **Failed** on a quiet machine: p50 was 29 ms and p99 57, where 50 is the bound. Without the delay they were 3.5 and 6.8. The cause was not looked for; it had [passed narrowly](two-rounds.md), at 48.5. A first run had no verdict, as its control was too slow under the load |
 | one node stutters, ten cases | **Failed** in the first, in which the leader stops for 100 ms in every 500: p99 rose from 202 to 404 ms. At a load of 70, and with that start, the timing is void, as is the second case's. The other eight stayed within the 10 ms, two stuttering leaders with 9.9. No request failed |
 | a zone is lost, but only racks are declared, as the script was written | **Failed** in both forms. With four racks of twelve frozen, up to 87 % of the cold files could not be read. With one rack of three dead, all could, but they were rewritten as copies, at 2.5 times the room |
 | the same with `--zones 3`, as the script's note asks, and with the nodes' own zones | Passed in both forms: every file could be read, no shard was silent, and the room stayed the same for seven minutes |
