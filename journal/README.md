@@ -158,7 +158,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [appends as rows](appends-as-rows.md)
 - [the batch as the unit: results as rows, short rows, brief witnesses](the-batch-as-the-unit.md)
 - [applying for a quarter of an hour](applying-for-long.md)
-- [measuring the rebuilt paths](rebuilding-the-paths.md)
+- [measuring the rebuilt paths](rebuilding-the-paths.md), and [their last figures](the-rounds-last-figures.md)
 
 ## Operating it
 
