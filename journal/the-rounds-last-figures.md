@@ -110,6 +110,27 @@ Each ran once. All but ingest were `--quick`, so **none counts as settled.** 2c4
 
 The aims of 400,000 in batches, 250 MB/s of long records, and 1.5 million records at 45 MB are **missed**.
 
+### At 50,000, over HTTPS, and the other ways in
+
+These ran once each on one machine, with `--quick`. 87df9c45 has no `up --https`, so only the first load has a partner.
+
+| commit | load | seconds | p50 | p99 | CPU | disk | stolen |
+|---|---|--:|--:|--:|---|--:|--:|
+| 87df9c45 | 50,000 | 30 | 16.1 | 44 | 99, 80, 43, 14 | 5.64 | 0.33 |
+| f2bc3446 | 50,000 | 30 | 13.4 | 22 | 56, 51, 21, 11 | 2.78 | 0.01 |
+| f2bc3446 | 90,000, with `UP_FLAGS=--https` | 60 | 14.0 | **56** | 65, 44, 21, 13 | 2.77 | 0.01 |
+
+At 50,000 the CPU is 59 % of the old build's, and the median 83 %, where the aims were 60 %. The old build had the busier host, which flatters both.
+
+| `scripts/ways-in.sh`, f2bc3446, nothing stolen | seconds | the gateway's CPU seconds |
+|---|--:|--:|
+| 4,000 HTTPS appends | 0.99 | 0.78 |
+| 4,000 S3 appends; puts; gets | 1.25; 0.99; 0.67 | 1.36; 0.87; 1.00 |
+| 8 S3 puts of 64 MiB; gets | 0.92; 0.63 | 4.22; 1.40 |
+| `quarry append`, 34 MB; with `--split` | 0.45; 0.56 | 0.20; 0.25 |
+
+The Go client, recordings and `sync` were not timed.
+
 ### The production shape
 
     UP_FLAGS='--meta 5 --replicas 5 --gateways 4 --shards 16' scripts/bench.sh appends --quick --rate 100000 --duration 40s
@@ -176,4 +197,4 @@ All are `--quick`. The trial builds were steps toward f2bc3446, and some were th
 | the gateway's last step | the same | 2,474 | 2.76: void | 162,231, and none |
 | the same | 200,000 in batches; 30 | 631 | 0.54 | 0.08 % of the requests failed, and no read |
 
-A machine's first load is slow. Eight warm-ups of 6 to 20 s, at 90,000 to 110,000, had a p99 of 177 to 221 (0.05 to 0.6 stolen). One more was void, with 2.3 stolen, a p99 of 330 and 28,616 failures.
+A machine's first load is slow. Eight warm-ups of 6 to 20 s, at 90,000 to 110,000, had a p99 of 176 to 221 (0.05 to 0.6 stolen). One more was void, with 2.3 stolen, a p99 of 330 and 28,616 failures.
