@@ -196,6 +196,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [on clusters](bugs-found-on-clusters.md)
 - [by review](bugs-found-by-review.md)
 - [replaced tests](replaced-tests.md)
+- [promises that differ from those of 87df9c45](promises-since-87df9c45.md)
 - [the time of CI](ci-time.md)
 
 ## Old words
