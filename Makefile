@@ -37,9 +37,9 @@ COMPUTED      = $(filter $(SIMULATED),$(SHORTENED))
 # These take five to ten minutes each, so they must not wait for their turn among the others.
 LONGEST       = '^(TestPromisesHold(WhileTheClusterChanges|UnderFaults|ThroughAnUpgrade)|TestTheLastReleaseUpgradesNodeByNodeUnderLoad)$$'
 
-# The first have ten to thirty clusters each. Two take longest, and the others follow each other beside those.
-RACE_CLUSTERS = ./test/lifecycle ./test/upgrade ./test/backup ./internal/migrate ./internal/cli ./test/audit
-RACE_APIS     = ./test/api ./test/s3 ./client
+# The first start thirty clusters at once, which would starve the clusters of the second.
+RACE_CLUSTERS = ./test/lifecycle ./test/upgrade
+RACE_APIS     = ./test/api ./test/s3 ./client ./internal/cli ./test/backup ./internal/migrate ./test/audit
 RACE_COMPUTED = ./test/simulation ./internal/metadata/catalog ./internal/storage/placement
 
 # $(call packages_but,SOME,FIRST) lists all other packages. Go starts them in the order given, so the slowest should come first.
@@ -140,9 +140,9 @@ race:
 		./internal/gateway/s3api ./internal/metadata/raftgroup ./test/attacks ./internal/gateway/httpserver ./internal/mirror ./internal/storage/store)
 
 race-clusters:
-	$(GO_TEST) $(or $(TURNS),-p=4) -race -short $(RACE_CLUSTERS)
+	$(GO_TEST) -race -short $(RACE_CLUSTERS)
 
-# Each of these has dozens of clients share one cluster, which under the detector needs idle cores.
+# These drive the interfaces of real clusters, which under the detector need idle cores.
 race-apis:
 	$(GO_TEST) -p=1 -race -short $(RACE_APIS)
 

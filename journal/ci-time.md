@@ -90,3 +90,6 @@ f2bc3446 took 34.5 minutes, beside a few small clusters of other tests. Only `ra
 - The Go client's tests share one cluster, which was starved while ten packages began at once. They now run with `race-apis`, on cores of their own, and `race` runs four packages at a time and not six.
 
 The four turns took 3, 12, 13 and 4.5 minutes. **The aim of 15 minutes is missed,** as the tests need more CPU than that allows.
+
+A second run failed in that stage too, now in `internal/cli`, whose shared cluster was starved in the same way: a shard was unavailable, and the repacker overtook a script. One script then waited for a `tail -f` for 18 minutes, until it was ended by hand.
+So only `lifecycle` and `upgrade` stay in `race-clusters`, and the other packages with clusters take turns on idle cores. That adds some minutes.
