@@ -93,3 +93,4 @@ The four turns took 3, 12, 13 and 4.5 minutes. **The aim of 15 minutes is missed
 
 A second run failed in that stage too, now in `internal/cli`, whose shared cluster was starved in the same way: a shard was unavailable, and the repacker overtook a script. One script then waited for a `tail -f` for 18 minutes, until it was ended by hand.
 So only `lifecycle` and `upgrade` stay in `race-clusters`, and the other packages with clusters take turns on idle cores. That adds some minutes.
+They passed there, in three minutes. The script's wait fits any failure in it, as the `sh` that it interrupts waits for its child. That was not changed.
