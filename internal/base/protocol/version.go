@@ -12,8 +12,10 @@ const (
 	Trash
 	// Safeguards changes how commands are applied where the version before it could lose data or answer wrongly.
 	Safeguards
-	// LiveArchive is the version after the last release. Each of its features is asked for by a name of its own.
+	// LiveArchive is the version of the last release. Each of its features is asked for by a name of its own.
 	LiveArchive
+	// Hardening is the version after the last release. Each of its changes is asked for by a name of its own.
+	Hardening
 
 	// afterNewest stays last.
 	afterNewest
@@ -23,7 +25,7 @@ const (
 	// Version is the newest that this program speaks.
 	Version = afterNewest - 1
 	// Oldest is the oldest. A cluster of an earlier one must stop all its nodes to move to this program.
-	Oldest = Safeguards
+	Oldest = LiveArchive
 )
 
 // Other features have come with the version Trash. Each is asked for by its own name.
