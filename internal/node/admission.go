@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
@@ -16,7 +17,7 @@ import (
 
 // httpConnections is how many connections a node keeps open on its HTTP ports. It leaves
 // file descriptors for the node's own files and its peers.
-func httpConnections(role config.Role) int {
+func httpConnections(role config.Role, memory budget.Memory) int {
 	const (
 		gatewayConnections = 16 << 10
 		// The other roles serve only metrics.
@@ -25,7 +26,7 @@ func httpConnections(role config.Role) int {
 	)
 	most := uint64(otherConnections)
 	if role == config.Gateway {
-		most = gatewayConnections
+		most = uint64(memory.Scale(budget.Connections, gatewayConnections))
 	}
 	var descriptors syscall.Rlimit
 	if syscall.Getrlimit(syscall.RLIMIT_NOFILE, &descriptors) == nil {

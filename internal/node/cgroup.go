@@ -1,43 +1,36 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math"
-	"strings"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/flow"
 )
 
-// allowance is the bytes of memory beyond which the kernel would kill a node.
-type allowance int64
-
-const (
-	noLimit        allowance = math.MaxInt64
-	leastAllowance allowance = 1 << 30
-)
-
-func cgroupAllowance(logger *slog.Logger) allowance {
+// cgroupMemory returns the limit of this process's cgroup.
+func cgroupMemory(logger *slog.Logger) budget.Memory {
 	limit, err := memlimit.FromCgroup()
 	if errors.Is(err, memlimit.ErrNoLimit) {
-		return noLimit
+		return budget.NoLimit
 	} else if err != nil {
 		logger.Info("no cgroup's memory limit is known", "error", err)
-		return noLimit
+		return budget.NoLimit
 	}
-	if allowance(limit) < leastAllowance {
+	if limit < budget.LeastBytes {
 		logger.Warn("this cgroup has less memory than a node may need under load: allow it 1 GiB or more", "limit_bytes", limit)
 	}
-	return allowance(limit)
+	return budget.Memory(limit)
 }
 
-// collectorLimit is for limitGarbage. It leaves a quarter of the allowance for the
+// collectorLimit is for limitGarbage. It leaves a quarter of the memory for the
 // program's code, its sockets' buffers and its dirty pages, which the cgroup counts too.
-func (a allowance) collectorLimit(role config.Role, hotImageBytes func() int64) func(usedBytes int64) int64 {
-	ceiling := int64(a - a/4)
+func collectorLimit(memory budget.Memory, role config.Role, hotImageBytes func() int64) func(usedBytes int64) int64 {
+	ceiling := cmp.Or(int64(memory-memory/4), math.MaxInt64)
 	var meta metaLimit
 	return func(usedBytes int64) int64 {
 		switch role {
@@ -52,17 +45,9 @@ func (a allowance) collectorLimit(role config.Role, hotImageBytes func() int64) 
 }
 
 // retainForAbsent is for a meta node. One that is short of memory must not be killed for the sake of another that is down.
-func (a allowance) retainForAbsent() (times int64) {
-	if a < 3<<30 {
+func retainForAbsent(memory budget.Memory) (times int64) {
+	if memory != budget.NoLimit && memory < 3<<30 {
 		return 0
 	}
 	return 4
-}
-
-// fit shrinks a gateway's limit on memory, so that requests are refused before the allowance is used up.
-func (a allowance) fit(name string, limit *flow.Limit) {
-	const fixedBytes, wantedBytes, leastShare = 512 << 20, 4 << 30, 0.125
-	if strings.HasSuffix(name, "_memory") {
-		limit.Scale(min(max(float64(a-fixedBytes)/wantedBytes, leastShare), 1))
-	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
@@ -36,6 +37,8 @@ type World struct {
 	RosterCacheDir disk.Dir
 	// DataMount is the mount point of a store's folder, or empty if that is not known.
 	DataMount string
+	// Memory is what the node divides into shares.
+	Memory budget.Memory
 	// Speaks is zero for this program's own range.
 	Speaks protocol.Range
 	// format is what a real node's folders are migrated to.

@@ -40,7 +40,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	}
 	network := rpc.NewClient(identity.PeerTLS())
 	defer network.Close()
-	w := World{Config: c, Runtime: task.System(), Network: network, Logger: logger, RosterCacheDir: memory}
+	w := World{Config: c, Runtime: task.System(), Network: network, Logger: logger, RosterCacheDir: memory, Memory: cgroupMemory(logger)}
 	if w.format, err = startingFormat(ctx, w, identity.PeerTLS()); err != nil {
 		return err
 	}
@@ -63,7 +63,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
 		return rpc.ServeRestricting(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()), n.guard.Restricts)
 	})
-	admission := httpserver.NewAdmission(n.Runtime, httpConnections(c.Role))
+	admission := httpserver.NewAdmission(n.Runtime, httpConnections(c.Role, w.Memory))
 	admission.AwaitRequests = c.Role != config.Gateway
 	if c.Role == config.Gateway {
 		admission.Scratch = path
@@ -96,10 +96,8 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 	if c.Role == config.Gateway {
 		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime, admission.Connections) })
 	}
-	allowed := cgroupAllowance(logger)
-	n.eachLimit(allowed.fit)
 	n.always(func(ctx context.Context) {
-		limitGarbage(ctx, n.Runtime, allowed.collectorLimit(c.Role, n.hotImageBytes))
+		limitGarbage(ctx, n.Runtime, collectorLimit(w.Memory, c.Role, n.hotImageBytes))
 	})
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "release", protocol.Release(), "speaks", n.Speaks)
 	return n.Run(ctx)

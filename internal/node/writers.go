@@ -53,7 +53,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 		report.ScratchFull = err == nil && space.FreeBytes < chunks.MaxLength
 	})
 	n.collectors = append(n.collectors, hedgingMetrics(data))
-	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch)
+	service, err := files.NewService(w.Runtime, n.Meta, session, data, scratch, w.Memory)
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
 	keys.Gateway = w.Config.Name
 	meta.ServeKeySync(n.Mux, keys.Sync)
@@ -61,7 +61,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	inspector := inspect.Inspector{Checker: n.checker(), Chunks: data, Unused: &inspect.UnusedSlabs{}}
 	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
 	n.always(func(ctx context.Context) { repacker.RunRescues(ctx, w.Config.Name) })
-	searches := search.NewService(w.Runtime, service)
+	searches := search.NewService(w.Runtime, service, w.Memory)
 	searches.Cooperate(w.Config.Name, n.Mux, n.Network, n.Meta.Roster)
 	return &Gateway{n, keys, service, searches, buckets.NewService(w.Runtime, n.Meta, service), repacker, inspector}, err
 }

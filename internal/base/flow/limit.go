@@ -98,9 +98,6 @@ func NewSemaphore(rt task.Runtime, capacity int64) *Limit {
 	return NewLimit(rt, Config{Capacity: capacity, Queue: Unbounded, Wait: task.Forever})
 }
 
-// Scale multiplies the capacity. It must be called before the Limit is used.
-func (l *Limit) Scale(share float64) { l.config.Capacity = int64(float64(l.config.Capacity) * share) }
-
 // Unbounded is the Queue of a Limit whose callers are bounded by another.
 const Unbounded = int(^uint(0) >> 1)
 

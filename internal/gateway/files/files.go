@@ -15,6 +15,7 @@ package files
 import (
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
@@ -59,7 +60,7 @@ type Service struct {
 }
 
 // NewService returns a Service that keeps temporary files in scratch.
-func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir) (*Service, error) {
+func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, scratch disk.Dir, memory budget.Memory) (*Service, error) {
 	ro, throttle := &router{rt, metadata, session}, &readThrottle{}
 	s := &Service{router: ro, scratch: &scratchSpace{rt: rt, dir: scratch}}
 	s.receiver = &receiver{router: ro, chunks: data, buffers: &s.buffers, scratch: s.scratch}
@@ -68,7 +69,7 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	s.committer = &committer{router: ro, fetcher: s.fetcher}
 	s.watcher = &watcher{router: ro, fetcher: s.fetcher, feeds: map[feedID]*feed{}}
 	s.lister = &lister{router: ro, finder: s.finder}
-	s.setLimits()
+	s.setLimits(memory)
 	s.committer.stager = appends.NewStager(rt, metadata, data, s.smallWrites, throttle.noteWrites)
 	return s, removeScratchFiles(scratch)
 }

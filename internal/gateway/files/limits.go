@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -24,20 +25,20 @@ const (
 // setLimits is the gateway's admission control. Access keys share each limit fairly, which the
 // queues behind them cannot do: those serve in order of arrival. Each kind of request has limits
 // of its own, so that none can starve another. docs/limits.md lists them for operators.
-func (s *Service) setLimits() {
+func (s *Service) setLimits(memory budget.Memory) {
 	limit := func(capacity int64, wait time.Duration) *flow.Limit {
 		return flow.NewLimit(s.rt, flow.Config{Capacity: capacity, Queue: mostWaiting, Wait: wait})
 	}
 	// These count bytes of memory.
-	s.receiver.smallMemory = limit(256<<20, memoryWait)
-	s.batchMemory = limit(256<<20, memoryWait)
-	s.ingestMemory = limit(512<<20, memoryWait)
-	s.decodingMemory = limit(256<<20, memoryWait)
-	s.finder.memory = limit(512<<20, memoryWait)
+	s.receiver.smallMemory = limit(memory.Of(budget.Writes), memoryWait)
+	s.batchMemory = limit(memory.Of(budget.Batches), memoryWait)
+	s.ingestMemory = limit(memory.Of(budget.Ingest), memoryWait)
+	s.decodingMemory = limit(memory.Of(budget.Decoding), memoryWait)
+	s.finder.memory = limit(memory.Of(budget.Reads), memoryWait)
 	// No request waits for these bytes: they only make it faster.
-	s.receiver.streamMemory = limit(512<<20, 0)
-	s.fetcher.readAheadMemory = limit(256<<20, 0)
-	s.watcher.memory = limit(128<<20, 0)
+	s.receiver.streamMemory = limit(memory.Of(budget.Uploads), 0)
+	s.fetcher.readAheadMemory = limit(memory.Of(budget.ReadAhead), 0)
+	s.watcher.memory = limit(memory.Of(budget.Follows), 0)
 
 	s.scratch.openFiles = limit(MaxScratchFiles, memoryWait)
 	s.receiver.draining = flow.NewSemaphore(s.rt, 16)

@@ -10,6 +10,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
@@ -60,12 +61,12 @@ type Service struct {
 }
 
 // NewService returns a Service that reads through a files.Service.
-func NewService(rt task.Runtime, f *files.Service) *Service {
+func NewService(rt task.Runtime, f *files.Service, memory budget.Memory) *Service {
 	patterns, _ := lru.New[string, *match.Pattern](rememberedPatterns) // It fails only for a size of zero.
 	return &Service{
 		rt: rt, files: f, patterns: patterns,
 		searches:    flow.NewLimit(rt, flow.Config{Capacity: mostSearches, Queue: 256, Wait: 5 * time.Second}),
-		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: min(aheadBytes, int64(runtime.GOMAXPROCS(0))*32<<20)}),
+		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: memory.Scale(budget.Searches, min(aheadBytes, int64(runtime.GOMAXPROCS(0))*32<<20))}),
 		cores:       flow.NewSemaphore(rt, int64(runtime.GOMAXPROCS(0))),
 		longLines:   flow.NewSemaphore(rt, mostLongLines),
 	}

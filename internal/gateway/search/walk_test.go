@@ -44,7 +44,7 @@ func (r *reader) Passed(c search.Cursor) error {
 func (r *reader) answer(c *rig.Cluster, prefix string, limit int64) (done bool, err error) {
 	after, err := search.ParseCursor(r.cursor)
 	c.Must(err)
-	outcome, err := search.NewService(c.Runtime, c.Files).Search(context.Background(), search.Query{
+	outcome, err := search.NewService(c.Runtime, c.Files, 0).Search(context.Background(), search.Query{
 		Bucket: "default", Prefix: prefix, Period: files.Always, After: after, Limit: limit, LimitPerFile: math.MaxInt64,
 		Encode: func(record []byte, m search.Match) []byte { return append(record, m.Line...) },
 	}, r)
