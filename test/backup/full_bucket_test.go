@@ -2,7 +2,6 @@ package backup_test
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -26,12 +25,7 @@ func TestAPruneInAFullBucketSaysHowMuchRoomItNeeds(t *testing.T) {
 		wrote(t)(job.Round(ctx))
 	}
 	must(t, service.ChangeBucketSettings(ctx, bucket, client.BucketSettings{QuotaBytes: new(int64(5 * mib))}))
-	testcluster.Eventually(t, testcluster.Timeout, func() error {
-		if _, err := service.File(bucket, "probe").Append(ctx, []byte("x")); !errors.Is(err, client.ErrQuotaExceeded) {
-			return errors.New("the bucket is not full yet")
-		}
-		return nil
-	})
+	shared.Get(t).WaitFull(t, bucket)
 	plan, err := archive.PlanPrune(ctx, backup.Retention{Last: 1})
 	must(t, err)
 	_, err = archive.Prune(ctx, plan)
