@@ -21,6 +21,8 @@ import (
 // Shape says how many there are of each. By default a shard has one replica, so that the
 // loss of a meta node stops some shards and leaves the others.
 type Shape struct {
+	// Variation gives the same story other timings.
+	Variation                                  uint64
 	Metas, Shards, Stores, Replicas, Repackers int
 	// Racks, if set, is how many the stores are dealt into. Otherwise each has its own.
 	Racks int
@@ -67,7 +69,7 @@ type Cluster struct {
 func Play(t *testing.T, shape Shape, script func(*Cluster)) {
 	t.Helper()
 	SkipUnderRaceDetector(t)
-	world := sim.NewWorld(1)
+	world := sim.NewWorld(1 + shape.Variation)
 	if err := world.Run(func(director *sim.Process) {
 		c := &Cluster{world: world, network: world.NewNetwork(), Processes: map[string]*sim.Process{}, Disks: map[string]*sim.Disk{}}
 		c.machines, c.Overhear, c.shape = map[string]*machine{}, shape.Overhear, shape

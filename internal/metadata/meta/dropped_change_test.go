@@ -138,9 +138,10 @@ func putAt(c *rig.Cluster, node, name string) *meta.Response {
 
 // sendTo makes one call, whose answer is filled in later. A client would send it again, to the next leader.
 func sendTo(c *rig.Cluster, node, route string, request rpc.Message) *meta.Response {
-	answer, target := &meta.Response{}, c.Meta.Roster().Node(node).Target()
+	answer, target, called := &meta.Response{}, c.Meta.Roster().Node(node).Target(), c.Processes[node]
 	c.Runtime.Go(func() {
-		c.Must(c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: route}, request, answer))
+		err := c.As(c.Identity("gateway-1")).Call(context.Background(), target, rpc.Route{Name: route}, request, answer)
+		c.Check(err == nil || c.Processes[node] != called, "%s has broken a call without a restart: %v", node, err)
 	})
 	return answer
 }
@@ -248,9 +249,9 @@ func TestAReplicaThatStartsAgainLendsNoDroppedEdit(t *testing.T) {
 // As in a shard, neither the old leader nor the follower that went back counts for the next leader. But the root group elects without seals.
 func TestTheRootGroupGoesOnBesideAReplicaThatHasAppliedADroppedEdit(t *testing.T) {
 	t.Parallel()
-	for _, dropped := range []int{2, 5, 9} {
-		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4}, func(c *rig.Cluster) {
-			leader, _ := dropRosterEdits(c, dropped, 1)
+	for i := range 18 { // In some, a member of the panel has not yet been told of the next leader's entries.
+		rig.Play(t, rig.Shape{Metas: 3, Replicas: 3, Shards: 1, Stores: 4, Variation: uint64(i / 3)}, func(c *rig.Cluster) {
+			leader, _ := dropRosterEdits(c, []int{2, 5, 9}[i%3], 1)
 			c.Heal()
 			c.Processes[leader].Resume()
 			c.Sleep(2 * time.Second)

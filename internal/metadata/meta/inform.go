@@ -90,6 +90,12 @@ func (s *Server) dueIndex(w *informed, latest *timeline.Point) uint64 {
 	return s.changedAt[latest.Group].Load()
 }
 
+// mayHeedADeposedLeader is true of a member of the root group's panel that has not heard of the present term, as that group elects
+// without seals. If it took an entry that the group has dropped, nobody could tell that from a loss, and the group would stop.
+func (s *Server) mayHeedADeposedLeader(w *informed, latest *timeline.Point) bool {
+	return latest.Group == roster.RootGroup && w.Seen.Of(latest.Group).GetTerm() < latest.Term && slices.Contains(s.host.Quorum(latest.Group).Stores(), w.Name)
+}
+
 // chooseWitnesses returns all that are not known to be on the groups' timelines, and a
 // few of those that only lack the latest changes.
 func (s *Server) chooseWitnesses(all []*informed, latest []*timeline.Point) (chosen []*informed) {
@@ -103,6 +109,8 @@ func (s *Server) chooseWitnesses(all []*informed, latest []*timeline.Point) (cho
 		case w.store.Disk == roster.Disk_DISK_FOREIGN: // It may wait to hear that its point is right, also from an idle group.
 			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return !commit.Precedes(w.Seen.Of(p.Group), p) }):
+			chosen = append(chosen, w)
+		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return s.mayHeedADeposedLeader(w, p) }):
 			chosen = append(chosen, w)
 		case slices.ContainsFunc(latest, func(p *timeline.Point) bool { return w.Seen.Of(p.Group).Index < s.dueIndex(w, p) }):
 			if w.failed { // It is asked again, but takes no place from a store that would answer.

@@ -92,6 +92,7 @@ func TestRecoverOverridesTheMarks(t *testing.T) {
 		backup := backUp(c, allMetas)
 		c.Must(c.Append("default/log", []byte(" lost")))
 		c.Must(c.Append("default/log", []byte(" too"))) // The marks would bring a single write back.
+		c.Sleep(time.Second)                            // So would that of a replica that still lacks the second.
 		restart(c, allMetas, backup)
 		c.Until("the status to say so", 20*time.Second, func() bool { return status(c).OutdatedGroups == 3 })
 		c.Must(c.Operator().AcceptLoss(context.Background()))
