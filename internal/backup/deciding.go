@@ -22,7 +22,7 @@ func (s *Selection) PrepareFor(target client.Identity) error {
 		s.addDecidingBuckets(rules)
 	}
 	s.SlidRules = restore.SlideRules(s.Buckets, s.point.state.Protocol, target.Version)
-	restore.CarryPipelines(s.Buckets, s.point.state.Protocol, target.Version)
+	restore.CarryPipelines(s.Buckets, target.Version)
 	return s.point.Err()
 }
 

@@ -8,7 +8,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 func (a *app) upgradeCommand() *cobra.Command {
@@ -30,15 +29,6 @@ wait for "quarry status" to succeed in between. Any node can be put back until y
 }
 
 func (a *app) finishUpgrade(cmd *cobra.Command, c *client.Client, _ []string) error {
-	before, err := c.Identity(cmd.Context())
-	if err != nil {
-		return err
-	}
-	if before.Version < protocol.SlidingRules {
-		if err := listRulesThatWillSlide(cmd, c); err != nil {
-			return err
-		}
-	}
 	if err := c.FinishUpgrade(cmd.Context()); err != nil {
 		return err
 	}
@@ -48,10 +38,6 @@ func (a *app) finishUpgrade(cmd *cobra.Command, c *client.Client, _ []string) er
 	})
 	if err != nil {
 		return err
-	}
-	if before.Version < protocol.RefusedPipelines && status.Version.Cluster >= protocol.RefusedPipelines {
-		warnf(cmd, `every bucket now has ignore_pipelines, and so goes on storing bulk requests that name a pipeline, without running it; `+
-			`new buckets refuse those, and so do others after "quarry bucket settings BUCKET --ignore-pipelines=false"`)
 	}
 	return a.reportFinish(cmd, c, status.Version)
 }

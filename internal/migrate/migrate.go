@@ -99,7 +99,7 @@ func Run(ctx context.Context, from *Source, to *client.Client, options Options, 
 		return fmt.Errorf("%w. Until then --delete is refused, as it could remove the only copy of such a file", ErrWriters)
 	}
 	if from.earlier == nil { // Those releases took no bulk requests.
-		restore.CarryPipelines(from.documents, from.version, own.Version)
+		restore.CarryPipelines(from.documents, own.Version)
 	}
 	slid := restore.SlideRules(from.documents, from.version, own.Version)
 	c.mends = copying.SkipsMending(from.version)

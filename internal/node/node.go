@@ -119,9 +119,6 @@ func (n *Node) Run(ctx context.Context) error {
 
 func (n *Node) describe() *roster.Node {
 	c := n.Config
-	if known := n.Meta.Roster(); known.ClusterVersion != 0 && !known.Allows(protocol.Zones) {
-		c.Zone = "" // Only an edit of its identity can have given it one.
-	}
 	return &roster.Node{
 		Id: c.ID, Name: c.Name, Serial: c.Serial, RevivedAt: c.RevivedAt, Role: string(c.Role), Rack: c.Rack, Address: c.Address,
 		HttpListen: c.HTTPListen, Incarnation: n.incarnation, Disk: n.disk(), Slow: n.slow(), Emptied: n.emptied != nil && n.emptied(),

@@ -8,14 +8,13 @@ import (
 
 const ignorePipelines = "ignore_pipelines"
 
-// CarryPipelines changes the documents of a source's buckets for a target of another version. A cluster before
-// protocol.RefusedPipelines ignores pipelines without a setting, and its buckets go on doing so, as after an upgrade.
-func CarryPipelines(documents map[string]json.RawMessage, sourceVersion, targetVersion uint32) {
+// CarryPipelines leaves ignore_pipelines out of the documents of a source's buckets if the target does not know that setting.
+// It never adds it, as a pipeline may be what removes secrets.
+func CarryPipelines(documents map[string]json.RawMessage, targetVersion uint32) {
+	if targetVersion >= protocol.RefusedPipelines {
+		return
+	}
 	for name, document := range documents {
-		if targetVersion < protocol.RefusedPipelines {
-			documents[name] = withSetting(document, ignorePipelines, nil)
-		} else if sourceVersion < protocol.RefusedPipelines {
-			documents[name] = withSetting(document, ignorePipelines, true)
-		}
+		documents[name] = withSetting(document, ignorePipelines, nil)
 	}
 }

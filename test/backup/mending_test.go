@@ -63,12 +63,12 @@ func wantSharedFileKept(t *testing.T, cluster *testcluster.Cluster) {
 
 func TestAnUpgradeMendsIncompleteRecordsAndABackupKeepsThat(t *testing.T) {
 	t.Parallel()
-	for _, from := range []string{"version 9", "an unfinished upgrade of the last release"} {
+	for _, from := range []string{"version 9", "an unfinished upgrade to version 10"} {
 		t.Run(from, func(t *testing.T) {
 			t.Parallel()
 			cluster, place := startWithIncompleteRecords(t), t.TempDir()
 			if from != "version 9" {
-				cluster.Roll(t, testcluster.LastRelease(t))
+				cluster.Roll(t, testcluster.ReleaseOfVersion10(t))
 			}
 			cluster.RestartWith(t, testcluster.Binary(t))
 			backUp(t, cluster, place)
@@ -237,7 +237,7 @@ func TestAClusterBeforeVersion10IsNeitherCopiedIntoNorBackedUp(t *testing.T) {
 	target, commands := startVersion9Beside(t, cluster), [][]string{
 		{"restore", place, "--prefix", "archive/"}, {"sync", "--from", cluster.Dir}, {"backup", t.TempDir()},
 	}
-	for _, program := range []string{testcluster.ReleaseOfVersion9(t), testcluster.LastRelease(t)} {
+	for _, program := range []string{testcluster.ReleaseOfVersion9(t), testcluster.ReleaseOfVersion10(t)} {
 		target.RestartWith(t, program)
 		target.UseProgram(testcluster.Binary(t)) // Only as the command line.
 		for _, command := range commands {

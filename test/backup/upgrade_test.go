@@ -1,7 +1,6 @@
 package backup_test
 
 import (
-	"encoding/json"
 	"maps"
 	"strings"
 	"testing"
@@ -19,18 +18,25 @@ func TestAnEarlierReleasesStateAndBackupOutliveAnUpgrade(t *testing.T) {
 	}
 	t.Parallel()
 	t.Run("version 9, with all nodes stopped", func(t *testing.T) {
-		outliveUpgrade(t, testcluster.ReleaseOfVersion9(t), func(cluster *testcluster.Cluster, before snapshot, check func()) snapshot {
+		outliveUpgrade(t, testcluster.ReleaseOfVersion9(t), func(cluster *testcluster.Cluster, before snapshot, check func(snapshot)) snapshot {
 			cluster.RestartWith(t, testcluster.Binary(t))
-			check()
-			return withPresumedRename(before)
+			check(withSlidingRules(before))
+			return withSlidingRules(withPresumedRename(before))
+		})
+	})
+	t.Run("version 10, with all nodes stopped", func(t *testing.T) {
+		outliveUpgrade(t, testcluster.ReleaseOfVersion10(t), func(cluster *testcluster.Cluster, before snapshot, check func(snapshot)) snapshot {
+			cluster.RestartWith(t, testcluster.Binary(t))
+			check(withSlidingRules(before))
+			return withSlidingRules(before)
 		})
 	})
 	t.Run("the last release, node by node", func(t *testing.T) {
 		old, present := testcluster.LastRelease(t), testcluster.Binary(t)
-		outliveUpgrade(t, old, func(cluster *testcluster.Cluster, before snapshot, check func()) snapshot {
+		outliveUpgrade(t, old, func(cluster *testcluster.Cluster, before snapshot, check func(snapshot)) snapshot {
 			for _, program := range []string{present, old, present} {
 				cluster.Roll(t, program)
-				check()
+				check(before)
 			}
 			return before
 		})
@@ -48,16 +54,11 @@ func withPresumedRename(s snapshot) snapshot {
 	return s
 }
 
-// finished is what version 11 makes of earlier buckets, and of the lives that their rules have given.
-func finished(t *testing.T, s snapshot) snapshot {
+// withSlidingRules is what version 11 makes of earlier buckets, and of the lives that their rules have given.
+func withSlidingRules(s snapshot) snapshot {
 	s.Buckets = maps.Clone(s.Buckets)
 	for name, document := range s.Buckets {
-		var settings map[string]json.RawMessage
-		must(t, json.Unmarshal([]byte(document), &settings))
-		settings["ignore_pipelines"] = json.RawMessage("true")
-		encoded, err := json.Marshal(settings)
-		must(t, err)
-		s.Buckets[name] = strings.ReplaceAll(string(encoded), `"ttl_anchor":"created"`, `"ttl_anchor":"modified"`)
+		s.Buckets[name] = strings.ReplaceAll(document, `"ttl_anchor":"created"`, `"ttl_anchor":"modified"`)
 	}
 	s.Files = maps.Clone(s.Files)
 	for name, file := range s.Files {
@@ -68,7 +69,7 @@ func finished(t *testing.T, s snapshot) snapshot {
 }
 
 // outliveUpgrade takes a step that installs the present program, and returns what the old backup must restore.
-func outliveUpgrade(t *testing.T, old string, install func(cluster *testcluster.Cluster, before snapshot, check func()) snapshot) {
+func outliveUpgrade(t *testing.T, old string, install func(cluster *testcluster.Cluster, before snapshot, check func(snapshot)) snapshot) {
 	t.Parallel()
 	present, options := testcluster.Binary(t), small
 	options.Program = old
@@ -87,10 +88,14 @@ func outliveUpgrade(t *testing.T, old string, install func(cluster *testcluster.
 	backUp(t, cluster, place)
 	before := snapshotOf(t, c)
 
-	inBackup := install(cluster, before, func() { snapshotOf(t, c).wantSame(t, before) })
-	cluster.WaitHealthy(t)
+	var installed snapshot
+	inBackup := install(cluster, before, func(want snapshot) {
+		installed = want
+		cluster.WaitHealthy(t)
+		snapshotOf(t, c).wantSame(t, want)
+	})
 	wantExit(t, cluster, 0, "upgrade", "finish")
-	snapshotOf(t, c).wantSame(t, finished(t, before))
+	snapshotOf(t, c).wantSame(t, installed)
 	wantRestored := func(want snapshot) {
 		t.Helper()
 		fresh := cluster.Beside(t, small)
@@ -98,7 +103,7 @@ func outliveUpgrade(t *testing.T, old string, install func(cluster *testcluster.
 		wantExit(t, fresh, 0, "restore", place)
 		snapshotOf(t, connect(t, fresh)).wantSame(t, want)
 	}
-	wantRestored(finished(t, inBackup))
+	wantRestored(inBackup)
 
 	limited := testcluster.Endpoint{URL: cluster.Gateways[0], Token: reader.Token}
 	limited.Do(t, "GET", "/v1/files/logs/ruled", nil).Want(t, 200)

@@ -29,7 +29,6 @@ func TestMountsOfBothReleasesWorkThroughAnUpgrade(t *testing.T) {
 	work := func(stage string) {
 		t.Helper()
 		t.Log("the stage is", stage)
-		// No rotation comes beside a restart, as the last release fails an append that is in doubt and meets a rename.
 		rotated := cluster.File(t, t.Name()+"/log."+stage)
 		stored.Post("?rename=" + rotated.Argument())
 		stored = rotated

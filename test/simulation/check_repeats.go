@@ -8,9 +8,8 @@ import (
 )
 
 // binds reports whether an operation's answer is a failure of its conditions that no other attempt may outlive.
-// In a run with an upgrade, a gateway that is cut off may not know of that promise for long.
 func (r *record) binds(o *operation) bool {
-	return o.request.IdempotencyKey != "" && errors.Is(o.err, files.ErrConditionFailed) && r.finishing == interval{}
+	return o.request.IdempotencyKey != "" && errors.Is(o.err, files.ErrConditionFailed)
 }
 
 // checkRepeats holds that a key's first success, or the failure of its conditions, is the answer to each repeat,

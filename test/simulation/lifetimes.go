@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,7 +9,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
-	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/node"
 )
 
@@ -27,7 +25,7 @@ func (l *load) workUnderRules() {
 		shards = max(shards, g.Meta.Shards())
 		return err
 	})
-	l.hasRuledFamily, l.sliding.shards = true, shards
+	l.hasRuledFamily = true
 	profile := drawProfile(l.world)
 	profile.mortal /= 3
 	work := func() { l.work(ruledFamily, profile) }
@@ -49,8 +47,8 @@ func (l *load) changeLifetimes(shards int) {
 			l.record.exercised["check: rules that a shard may have missed"]++
 			continue
 		}
-		l.answerRulings(slices.Concat(unanswered, l.sliding.unanswered))
-		unanswered, l.sliding.unanswered = nil, nil
+		l.answerRulings(unanswered)
+		unanswered = nil
 	}
 }
 
@@ -82,7 +80,6 @@ func (l *load) setLifetimes(r *ruling, unanswered []*operation) bool {
 	if r.existing {
 		call.Existing = []string{""}
 	}
-	call.Match = l.sliding.match
 	for stored := false; ; {
 		const patient = 2 * time.Second
 		began, patience := l.world.Elapsed(), oneOf(l.world, patient, l.world.Between(0, 10*time.Millisecond), l.world.Between(0, 10*time.Millisecond))
@@ -101,11 +98,7 @@ func (l *load) setLifetimes(r *ruling, unanswered []*operation) bool {
 				o.dawdled += l.world.Elapsed() - began
 			}
 		}
-		if errors.Is(err, files.ErrConditionFailed) {
-			r.previous, call.Match = l.noteSliding(), nil
-		}
 		if err == nil || stored {
-			l.watchForSliding(r, rules)
 			return err == nil
 		}
 		l.sleepBetween(0, patience)

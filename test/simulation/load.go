@@ -29,7 +29,6 @@ type load struct {
 	// ruled is set once the root group has a rule.
 	ruled          bool
 	hasRuledFamily bool
-	sliding        sliding
 	// leftovers are the names outside the families that may be in use.
 	leftovers []string
 	dated     datedFile
@@ -113,9 +112,6 @@ func (l *load) work(family int, profile profile) {
 
 // readAndDeleteAll has the last word on every name, in a settled cluster.
 func (l *load) readAndDeleteAll() error {
-	if err := l.concludeSliding(); err != nil {
-		return err
-	}
 	for _, step := range []kind{kindRead, kindLayout, kindChange} {
 		for i := range (ruledFamily + 1) * familyNames {
 			if family := i / familyNames; family >= l.families && (family != ruledFamily || !l.hasRuledFamily) {

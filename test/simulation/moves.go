@@ -13,7 +13,7 @@ import (
 // moveGrowingLogs is an S3 tool that is served an earlier version of a log, each step through any gateway.
 // Its deletion must be refused until it has read the present one, whichever file and shard the name leads to by then.
 func (l *load) moveGrowingLogs() {
-	if l.gated || !l.world.Chance(0.3) {
+	if !l.world.Chance(0.3) {
 		return
 	}
 	for round := 0; l.world.Elapsed() < l.end; round++ {

@@ -12,7 +12,7 @@ import (
 	"fernhill.example/quarry/internal/node"
 )
 
-const primedRecord, plainBeforeTheFinish = "check: primed record", "check: no primed record before the finish"
+const primedRecord = "check: primed record"
 
 // RunPriming is Run, or for one seed in three RunUpgrading, beside a producer so busy that the gateways stage all clients' appends primed.
 func RunPriming(seed uint64, log io.Writer) Result {
@@ -33,15 +33,7 @@ func (l *load) keepPriming() {
 		if err := l.expectLog(name, l.sendLog(name)); err != nil {
 			l.world.Fail(err)
 		}
-		layout := l.retry(&operation{kind: kindLayout, request: files.Request{Name: name}})
-		if !l.gated || l.mayBeUpgraded {
-			continue
-		}
-		for _, piece := range layout.pieces {
-			if l.record.exercised[plainBeforeTheFinish]++; isPrimed(piece) {
-				l.world.Fail(fmt.Errorf("a primed record of %s has passed the gate", name))
-			}
-		}
+		l.retry(&operation{kind: kindLayout, request: files.Request{Name: name}})
 	}
 }
 

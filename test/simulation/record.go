@@ -114,8 +114,7 @@ type record struct {
 	events       int64
 	exercised    map[string]int
 	// finishing is when the shards may have adopted this release's version. It is zero if they began with it.
-	finishing      interval
-	finishingEvent int64
+	finishing interval
 	// wholeAt are the times at which the status showed that the cluster had got over a lost disk.
 	wholeAt []time.Duration
 }

@@ -135,7 +135,7 @@ func TestUpgrading(t *testing.T) {
 		count = (count + 4) / 5
 	}
 	ran, exercised := runSeeds(t, count, RunUpgrading)
-	for _, what := range []string{"upgrade: a node put back", "upgrade: refused", "upgrade: adopted by all shards", "upgrade: rules made to slide", "check: an old program refused", "check: records before the finish", "trash: allowed under faults"} {
+	for _, what := range []string{"upgrade: a node put back", "upgrade: refused", "upgrade: adopted by all shards", "check: an old program refused", "check: records before the finish", "trash: allowed under faults"} {
 		if ran >= 40 && exercised[what] == 0 {
 			t.Errorf("never exercised: %s", what)
 		}
@@ -144,7 +144,7 @@ func TestUpgrading(t *testing.T) {
 
 func TestPriming(t *testing.T) {
 	ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunPriming)
-	for _, what := range []string{primedRecord, plainBeforeTheFinish} {
+	for _, what := range []string{primedRecord} {
 		if ran >= 20 && exercised[what] == 0 {
 			t.Errorf("never exercised: %s", what)
 		}

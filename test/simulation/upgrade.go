@@ -45,7 +45,6 @@ func (u *upgrader) run() {
 	}
 	u.checkStored()
 	u.mayBeUpgraded, u.record.finishing.from = true, u.world.Elapsed()
-	u.record.finishingEvent = u.record.nextEvent()
 	if u.world.Chance(0.7) {
 		u.raceWithAnOldProgram()
 	}

@@ -9,13 +9,19 @@ import (
 	"testing"
 )
 
-// LastRelease returns the path of the newest release's program, from which a cluster must upgrade node by node. It speaks versions 8 to 10.
+// LastRelease returns the path of the newest release's program, from which a cluster must upgrade node by node. It speaks versions 10 and 11.
 func LastRelease(t testing.TB) string {
+	t.Helper()
+	return Release(t, "c42108a5047b76d2440dfa7c717777d53f760ace")
+}
+
+// ReleaseOfVersion10 returns the path of the program before that, from which a cluster upgrades with all nodes stopped. It speaks versions 8 to 10.
+func ReleaseOfVersion10(t testing.TB) string {
 	t.Helper()
 	return Release(t, "87df9c45e7727b4088a1fbdbf0533a36864cc448")
 }
 
-// ReleaseOfVersion9 returns the path of the program before that, from which a cluster upgrades with all nodes stopped.
+// ReleaseOfVersion9 returns the path of the program before that.
 func ReleaseOfVersion9(t testing.TB) string {
 	t.Helper()
 	return Release(t, "2bcc5d75462f16a5c8fd82ec561849ed6ea5d401")

@@ -41,7 +41,7 @@ func (a *archive) checkGuarded() {
 	}
 }
 
-// tryWhatIsNew sends the requests that use the newest version's features. Each may be refused before the finish, but must get its answer.
+// tryWhatIsNew sends the requests that use the newest versions' features. Each may be refused before the finish, but must get its answer.
 func (a *archive) tryWhatIsNew() {
 	for gateway := range a.Gateways {
 		try := func(method, target, body string, headers ...string) {
@@ -74,13 +74,9 @@ func (a *archive) tryWhatIsNew() {
 		const dates = `"created": "2020-01-01T00:00:00Z", "modified": "2020-01-01T00:00:00Z"`
 		try("PUT", "/v1/files/tried/carried?import", `{"size": 1, "lifetime": {"retention_nanoseconds": 1000}, `+dates+"}\nx")
 		try("PUT", "/v1/files/tried/link1?import", `{"size": 6, "after": 5, "replace": true, `+dates+"}\nx")
-		try("PUT", "/v1/audit", `{"bucket": "indexed"}`)
 		try("DELETE", "/v1/files/tried/link1", "")
-		try("DELETE", "/v1/audit", "")
 		try("POST", "/v1/reclaim", "")
 		try("GET", "/v1/reclaim", "")
-		try("DELETE", "/v1/zones", "")
-		try("POST", "/v1/zones/north?lost", "")
 	}
 	a.moveAGrowingLog()
 	a.appendBusily()

@@ -26,8 +26,8 @@ func TestThisProgramLeavesANodeOfARunningOlderReleaseAlone(t *testing.T) {
 	t.Run(releases[0][:7], func(t *testing.T) {
 		refuseEach(t, start(t, testcluster.Release(t, releases[0])), testcluster.Binary(t), tooNew)
 	})
-	t.Run("version 9, and the last release before its finish", func(t *testing.T) {
-		cluster := start(t, testcluster.ReleaseOfVersion9(t))
+	t.Run("version 10, and the last release before its finish", func(t *testing.T) {
+		cluster := start(t, testcluster.ReleaseOfVersion10(t))
 		refuseEach(t, cluster, testcluster.Binary(t), tooNew)
 		cluster.RestartWith(t, testcluster.LastRelease(t))
 		refuseEach(t, cluster, testcluster.Binary(t), tooNew)

@@ -9,7 +9,7 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-// Each body has a sound record, and one that the last release rejects or stores in another way.
+// Each body has a sound record, and one that version 10 rejects or stores in another way.
 func TestARetryOfAnIngestOutlastsAnUpgrade(t *testing.T) {
 	t.Parallel()
 	const mib = 1 << 20
@@ -25,7 +25,7 @@ func TestARetryOfAnIngestOutlastsAnUpgrade(t *testing.T) {
 		record(`"body":{"new":1}`), otlp(`{"new":1}`), loki(`[1.0,"x"]`), loki(`["1","\u00f6"]`), loki(`["1","` + strings.Repeat("x", mib) + `"]`),
 		{"", "[{},{" + strings.Repeat("\n", mib) + "}]"}, {"/_bulk", "{\"index\":{}}\n{}\n{\"index\":{}}\n{" + strings.Repeat(" ", mib) + "}\n"},
 	}
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.ReleaseOfVersion10(t)})
 	ship := func(key string, request [2]string) (stored []byte) {
 		answer := cluster.Gateway(0).Do(t, "POST", "/v1/ingest/default"+request[0]+"?key="+key, []byte(request[1]), "Content-Type: application/json", "Idempotency-Key: k")
 		if answer.Status >= http.StatusMultipleChoices {

@@ -1,7 +1,6 @@
 package upgrade
 
 import (
-	"bytes"
 	"net/http"
 	"path/filepath"
 	"testing"
@@ -9,44 +8,38 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-func TestBucketsOfAnEarlierVersionGoOnIgnoringPipelines(t *testing.T) {
-	t.Parallel()
-	ship := func(cluster *testcluster.Cluster, bucket string, status int) {
-		t.Helper()
-		cluster.Gateway(0).Do(t, "POST", "/v1/ingest/"+bucket+"/_bulk?pipeline=redact", []byte("{\"index\":{}}\n{}\n")).Want(t, status)
-	}
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
-	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/before", nil).Want(t, http.StatusOK)
-	cluster.KillAll(t)
-	cluster.UseProgram(testcluster.Binary(t))
-	cluster.Up(t)
-	cluster.WaitHealthy(t)
-	ship(cluster, "before", http.StatusOK)
-	wantOutput(t, cluster, 1, `run "quarry upgrade finish"`, "bucket", "settings", "before", "--ignore-pipelines=false")
-
-	copied := testcluster.Start(t, testcluster.Options{Shards: 2})
-	wantOutput(t, copied, 0, "", "sync", "--from", cluster.Dir)
-	ship(copied, "before", http.StatusOK)
-
-	place := filepath.Join(t.TempDir(), "backup")
-	wantOutput(t, cluster, 0, "", "backup", place)
-
-	wantOutput(t, cluster, 0, "ignore_pipelines", "upgrade", "finish")
-	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/after", nil).Want(t, http.StatusOK)
-	ship(cluster, "after", http.StatusBadRequest)
-	ship(cluster, "before", http.StatusOK)
-	wantOutput(t, cluster, 0, "", "bucket", "settings", "before", "--ignore-pipelines=false")
-	ship(cluster, "before", http.StatusBadRequest)
-	wantOutput(t, cluster, 0, "ignore_pipelines", "restore", place, "--overwrite")
-	ship(cluster, "before", http.StatusOK)
+func shipNamingAPipeline(t *testing.T, cluster *testcluster.Cluster, status int) {
+	t.Helper()
+	cluster.Gateway(0).Do(t, "POST", "/v1/ingest/default/_bulk?pipeline=redact", []byte("{\"index\":{}}\n{}\n")).Want(t, status)
 }
 
-func TestAFinishThatStaysAtVersion10SaysNothingOfPipelines(t *testing.T) {
+func TestNoBucketIgnoresPipelinesUnlessItsAdminSaysSo(t *testing.T) {
 	t.Parallel()
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
-	cluster.UseProgram(testcluster.Binary(t)) // The nodes have not been restarted.
-	stdout, stderr, _ := cluster.Run(t, "upgrade", "finish")
-	if !bytes.Contains(stdout, []byte("has version 10")) || bytes.Contains(stderr, []byte("pipelines")) {
-		t.Fatalf("%s%s", stdout, stderr)
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.ReleaseOfVersion10(t)})
+	place, copied := filepath.Join(t.TempDir(), "backup"), cluster.Beside(t, testcluster.Options{Shards: 2})
+	shipNamingAPipeline(t, cluster, http.StatusOK)
+	wantOutput(t, cluster, 0, "", "backup", place)
+	for _, command := range [][]string{{"sync", "--from", cluster.Dir}, {"restore", place, "--overwrite"}} {
+		wantOutput(t, copied, 0, "", command...)
+		shipNamingAPipeline(t, copied, http.StatusBadRequest)
 	}
+
+	cluster.RestartWith(t, testcluster.Binary(t))
+	cluster.WaitHealthy(t)
+	shipNamingAPipeline(t, cluster, http.StatusBadRequest)
+	wantOutput(t, cluster, 0, "", "upgrade", "finish")
+	shipNamingAPipeline(t, cluster, http.StatusBadRequest)
+	wantOutput(t, cluster, 0, "", "bucket", "settings", "default", "--ignore-pipelines")
+	shipNamingAPipeline(t, cluster, http.StatusOK)
+}
+
+func TestWhatTheLastReleasesFinishHasSetStays(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.ReleaseOfVersion10(t)})
+	cluster.RestartWith(t, testcluster.LastRelease(t))
+	cluster.WaitHealthy(t)
+	wantOutput(t, cluster, 0, "ignore_pipelines", "upgrade", "finish")
+	cluster.RestartWith(t, testcluster.Binary(t))
+	cluster.WaitHealthy(t)
+	shipNamingAPipeline(t, cluster, http.StatusOK)
 }

@@ -12,7 +12,8 @@ import (
 func TestTheOtherProgramsBuild(t *testing.T) {
 	t.Parallel()
 	programs := map[string]func(testing.TB) string{
-		"future": testcluster.FarProgram, "last release": testcluster.LastRelease, "version 9": testcluster.ReleaseOfVersion9,
+		"future": testcluster.FarProgram, "last release": testcluster.LastRelease,
+		"version 10": testcluster.ReleaseOfVersion10, "version 9": testcluster.ReleaseOfVersion9,
 	}
 	for _, commit := range slices.Concat(releases, movedByCopying, []string{withFormat11}) {
 		programs[commit[:7]] = func(t testing.TB) string { return testcluster.Release(t, commit) }

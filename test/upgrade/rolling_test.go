@@ -17,13 +17,14 @@ import (
 func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	t.Parallel()
 	old, present, place := testcluster.LastRelease(t), testcluster.Binary(t), t.TempDir()
-	a := &archive{Cluster: testcluster.Start(t, testcluster.Options{Stores: 6, Gateways: 2, Shards: 4, Program: old}), t: t, files: map[string]*version{}}
+	a := &archive{Cluster: testcluster.Start(t, testcluster.Options{Stores: 6, Gateways: 2, Shards: 4, Program: old, Flags: []string{"--zones", "3"}}), t: t, files: map[string]*version{}}
 	first := a.WaitHealthy(t).Version.Cluster
 	a.PauseRepack(t)
 	a.makeBucket()
 	a.fill("old/")
 	dated := a.fillDated()
 	a.fillGuarded()
+	a.retainAndAudit()
 	a.checkFiles()
 	wantOutput(t, a.Cluster, 0, "", "backup", place)
 	inBackup := maps.Clone(a.files)
@@ -31,11 +32,8 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	writers := a.underWritesOf([]int{0, 0, 0, 10, 100, 1000, 20_000}, 20*time.Millisecond, func(writers []*writer) {
 		a.roll(present, writers)
 		a.fill("new, before the finish/")
-		if a.appendBusily() {
-			t.Fatal("a record was staged primed before the finish")
-		}
+		a.awaitPrimedRecords()
 		a.checkFiles()
-		a.forgetHeader("Quarry-Named-At")
 		a.showRecordsTo(old)
 		a.roll(old, writers)
 		a.checkReceipts()
@@ -56,6 +54,7 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	a.checkRules()
 	a.checkDated(dated)
 	a.checkGuarded()
+	a.checkRetainedAndAudited()
 	a.finishUploads()
 	a.change("old/")
 	a.readFromEachReplica()
@@ -65,18 +64,6 @@ func TestTheLastReleaseUpgradesNodeByNodeUnderLoad(t *testing.T) {
 	a.wantAllUnderstood()
 	a.useCommandLine(old)
 	a.wantRestored(place, inBackup)
-}
-
-// forgetHeader lets an old gateway leave one that it does not know out of its repeat of a first answer.
-func (a *archive) forgetHeader(name string) {
-	for _, file := range a.files {
-		if file != nil {
-			file.headers.Del(name)
-		}
-	}
-	for _, r := range a.receipts {
-		r.first.Header.Del(name)
-	}
 }
 
 // roll installs a program on one node after another. The first gateway, which gets it first, reads all files beside each mix of meta nodes.
@@ -89,6 +76,7 @@ func (a *archive) roll(program string, writers []*writer) {
 		a.awaitWrites(writers)
 		if node.Role == "meta" || node.Role == "gateway" {
 			a.tryWhatIsNew()
+			a.checkRetainedAndAudited()
 			a.wantAllUnderstood()
 			a.checkFiles()
 		}

@@ -23,14 +23,10 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 		time.Sleep(1100 * time.Millisecond) // The header has whole seconds.
 		return add().After(before)
 	}
-	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.ReleaseOfVersion10(t)})
 	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/logs", []byte(`{"rules": [{"prefix": "app/", "ttl_seconds": 9000}]}`)).Want(t, http.StatusOK)
-	cluster.KillAll(t)
-	cluster.UseProgram(testcluster.Binary(t))
-	cluster.Up(t)
-	cluster.WaitHealthy(t)
 	if slides(cluster, "app/old") {
-		t.Fatal("the rule has changed before the finish, from where the cluster can go back")
+		t.Fatal("the earlier version's rule counts from the last write")
 	}
 	place, copied := filepath.Join(t.TempDir(), "backup"), testcluster.Start(t, testcluster.Options{Shards: 2})
 	wantOutput(t, cluster, 0, "", "backup", place)
@@ -42,7 +38,8 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 	}
 	wantOutput(t, copied, 0, "", "bucket", "rule", "logs/app/", "--anchor", "modified")
 	before := cluster.Gateway(0).Do(t, "HEAD", "/v1/files/logs/app/old", nil)
-	wantOutput(t, cluster, 0, "the rule for logs/app/ counts from a file's last write", "upgrade", "finish")
+	cluster.RestartWith(t, testcluster.Binary(t))
+	cluster.WaitHealthy(t)
 	wantOutput(t, cluster, 0, "", "restore", place, "--overwrite")
 	cluster.Gateway(0).Do(t, "HEAD", "/v1/files/logs/app/old", nil).WantSame(t, before, "ETag")
 	if upgraded, inCopy := slides(cluster, "app/old"), slides(copied, "app/old"); !upgraded || !inCopy {
@@ -69,7 +66,7 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 }
 
 // 01c5657 records no version, and so looks like a cluster that is being founded.
-func TestTheFirstReleasesRulesWaitForTheFinishToo(t *testing.T) {
+func TestTheFirstReleasesRulesComeToCountFromTheLastWriteToo(t *testing.T) {
 	t.Parallel()
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.Release(t, releases[0])})
 	cluster.Admin(0).Do(t, "PUT", "/v1/buckets/logs", []byte(`{"rules": [{"prefix": "app/", "ttl_seconds": 9000}]}`)).Want(t, http.StatusOK)
@@ -79,7 +76,5 @@ func TestTheFirstReleasesRulesWaitForTheFinishToo(t *testing.T) {
 	if version := cluster.WaitHealthy(t).Version.Cluster; version != protocol.Oldest {
 		t.Errorf("the cluster has gone to version %d by itself", version)
 	}
-	wantOutput(t, cluster, 0, "created", "bucket", "rules", "logs")
-	wantOutput(t, cluster, 0, "the rule for logs/app/ counts from a file's last write", "upgrade", "finish")
 	wantOutput(t, cluster, 0, "modified", "bucket", "rules", "logs")
 }

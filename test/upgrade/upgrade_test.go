@@ -55,6 +55,11 @@ func TestUpgradeFromVersion9(t *testing.T) {
 	story{cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll}.from(t, testcluster.ReleaseOfVersion9(t))
 }
 
+func TestUpgradeFromVersion10(t *testing.T) {
+	t.Parallel()
+	story{cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll}.from(t, testcluster.ReleaseOfVersion10(t))
+}
+
 func TestUpgradeWhoseFirstStartsAreKilled(t *testing.T) {
 	story{
 		cluster: testcluster.Options{Stores: 6, Shards: 4}, stop: killAll,
@@ -181,7 +186,7 @@ func (a *archive) serveWithout(absent []string) {
 // wantRefusedBy holds that the old program, which could misread the folders, leaves them as they are.
 func (a *archive) wantRefusedBy(old string) {
 	complaint := "written by a newer Quarry"
-	if old == testcluster.ReleaseOfVersion9(a.t) { // It looks at the cluster's version first.
+	if old == testcluster.ReleaseOfVersion9(a.t) || old == testcluster.ReleaseOfVersion10(a.t) { // It looks at the cluster's version first.
 		complaint = "this program is too old"
 	}
 	for _, node := range a.Nodes {

@@ -6,7 +6,6 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/prefetch"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/meta"
 )
 
@@ -38,9 +37,7 @@ func (s *Stager) runBatch(to *stage, requests []*request, grid time.Duration) (w
 		for i := 0; i < len(batch); i += timedStride {
 			s.meta.Phases.Note(metrics.Gather, began-batch[i].request.admittedAt, min(timedStride, len(batch)-i))
 		}
-		if s.meta.Roster().Allows(protocol.PrimedStaging) {
-			s.presses.learn(batch)
-		}
+		s.presses.learn(batch)
 		err := to.store(batch)
 		if writeTime = s.rt.Elapsed() - began; err != nil {
 			refuse(batch, err)

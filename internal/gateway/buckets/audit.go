@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -18,13 +17,7 @@ func (s *Service) AuditBucket(ctx context.Context) (string, error) {
 // SetAuditBucket turns the audit trail on, moves it, or with "" turns it off.
 // Once it has turned it on, no shard makes a change that lacks its line.
 func (s *Service) SetAuditBucket(ctx context.Context, bucket string) error {
-	switch current, err := s.meta.RefreshRoster(ctx); {
-	case err != nil:
-		return err
-	case !current.Allows(protocol.AuditTrail):
-		return fmt.Errorf(`%w: an audit trail needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
-			roster.ErrRefused, protocol.AuditTrail)
-	case bucket != "" && roster.CheckBucketName(bucket) != nil:
+	if bucket != "" && roster.CheckBucketName(bucket) != nil {
 		return fmt.Errorf("%w: %w", ErrName, roster.CheckBucketName(bucket))
 	}
 	then, first, err := s.meta.ChangeRosterOnce(ctx, &roster.Command{

@@ -17,7 +17,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -115,17 +114,10 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if err := checkRules(rules, call.Existing); err != nil {
 		return err
 	}
-	if err := cmp.Or(checkSettings(call.Settings), s.checkRuleGates(ctx, rules)); err != nil {
+	if err := cmp.Or(checkSettings(call.Settings), checkS3Documents(call.Settings)); err != nil {
 		return err
 	}
-	settings, err := s.checkPipelines(ctx, call.Settings)
-	if err != nil {
-		return err
-	}
-	if settings, err = s.checkS3Settings(ctx, settings); err != nil {
-		return err
-	}
-	put := &roster.PutBucket{Bucket: call.Bucket, Settings: settings, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
+	put := &roster.PutBucket{Bucket: call.Bucket, Settings: call.Settings, Expected: expected, Match: call.Match, Existing: call.Existing, KeepsNever: call.KeepsNever}
 	if rules != nil {
 		put.Rules = (&entry.RuleSet{Rules: rules}).CloneVT()
 		for _, rule := range put.Rules.Rules {
@@ -139,7 +131,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	defer permit.Release()
 	receipt := keyring.NewReceipt(ctx, s.rt, fmt.Sprintf("put %s %d", call.Bucket, expected), call.IdempotencyKey, rpc.Marshal(put))
 	command := &roster.Command{Kind: &roster.Command_PutBucket{PutBucket: put}, Receipt: receipt, Subject: call.subject(), FilesFollow: true}
-	if len(call.Match) > 0 && s.meta.Roster().Allows(protocol.KeptRefusals) {
+	if len(call.Match) > 0 {
 		command.RefusalKey = binary.BigEndian.AppendUint64(slices.Clone(receipt.Key), xxhash.Sum64String(strings.Join(call.Match, ",")))
 	}
 	then, first, err := s.meta.ChangeRosterOnce(ctx, command)

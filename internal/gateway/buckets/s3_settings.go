@@ -3,12 +3,9 @@ package buckets
 import (
 	"context"
 	"fmt"
-	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -28,30 +25,12 @@ const maxDocumentBytes = entry.MaxSettingsBytes / 2
 // S3Documents lists them all.
 var S3Documents = []string{AccelerateDocument, LifecycleDocument, OwnershipDocument, SmallestColdDocument, VersioningDocument}
 
-// checkS3Settings is the gate of the settings that come from S3. It returns the change that may be sent.
-func (s *Service) checkS3Settings(ctx context.Context, change *entry.BucketSettings) (*entry.BucketSettings, error) {
-	const version = max(protocol.PublicAccessBlocks, protocol.CORSRules, protocol.S3Documents)
+func checkS3Documents(change *entry.BucketSettings) error {
 	if (&entry.BucketSettings{S3Documents: change.GetS3Documents()}).SizeVT() > maxDocumentBytes {
-		return nil, fmt.Errorf("%w: a bucket keeps at most %d bytes of S3's documents. A lifecycle needs none if each rule has a Filter with a Prefix, and no action on versions",
+		return fmt.Errorf("%w: a bucket keeps at most %d bytes of S3's documents. A lifecycle needs none if each rule has a Filter with a Prefix, and no action on versions",
 			files.ErrInvalid, maxDocumentBytes)
 	}
-	if change == nil || change.PublicAccessBlock == nil && !change.DropsCorsRules && len(change.CorsRules)+len(change.S3Documents) == 0 || s.meta.Roster().Allows(version) {
-		return change, nil
-	}
-	current, err := s.meta.RefreshRosterFor(ctx, keyring.From(ctx).FlowKey())
-	if err != nil || current.Allows(version) {
-		return change, err
-	}
-	isGiven := func(document *entry.Field) bool { return document.Value != "" }
-	if change.PublicAccessBlock.SizeVT() > 0 || len(change.CorsRules) > 0 || slices.ContainsFunc(change.S3Documents, isGiven) {
-		return nil, fmt.Errorf(`%w: storing this setting needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
-			roster.ErrRefused, version)
-	}
-	change = change.CloneVT() // It only removes what no bucket has yet.
-	if change.PublicAccessBlock, change.S3Documents, change.DropsCorsRules = nil, nil, false; change.SizeVT() == 0 {
-		return nil, nil
-	}
-	return change, nil
+	return nil
 }
 
 // SettingsBytes is about the memory of a document that is made of a bucket's settings, which may be nil.

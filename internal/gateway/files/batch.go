@@ -138,7 +138,7 @@ func (s *Service) groupByName(ctx context.Context, all []Append, m *batchRoom) {
 	keylessTerm, keyedTerm := s.meta.NewTerm(ctx, ""), s.meta.NewTerm(ctx, "any key")
 	for i, a := range all {
 		b, group := &m.appends[i], m.byName[a.Name]
-		if b.Err = cmp.Or(a.Refusal, checkBatched(&a), checkTags(sender, a.Conditions), s.checkImport(a.Restore)); b.Err != nil {
+		if b.Err = cmp.Or(a.Refusal, checkBatched(&a), checkTags(sender, a.Conditions)); b.Err != nil {
 			continue
 		}
 		if group == nil {

@@ -197,7 +197,7 @@ func (s *Service) receiveInTime(ctx context.Context, w *write) (receipt *catalog
 }
 
 func (s *Service) check(ctx context.Context, request *Request) error {
-	if err := cmp.Or(checkForm(keyring.From(ctx), request), s.checkImport(request)); err != nil {
+	if err := checkForm(keyring.From(ctx), request); err != nil {
 		return err
 	}
 	if request.Verb == catalog.Verb_VERB_LINK || request.Verb == catalog.Verb_VERB_RENAME {

@@ -6,10 +6,8 @@ import (
 	"math"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Census is a page of all files, shard by shard.
@@ -121,15 +119,6 @@ func (r *Request) pastOfPut() *entry.Past {
 // continuesCopy is true of an import that adds to a file what its original has gained.
 func (r *Request) continuesCopy() bool {
 	return r.Verb == catalog.Verb_VERB_OVERWRITE && r.Past.GetModifiedAt() != 0
-}
-
-// checkImport is the gate of protocol.Retention.
-func (s *Service) checkImport(r *Request) error {
-	if r == nil || r.Past == nil || r.Past.Retention == 0 && !r.continuesCopy() || s.meta.Roster().Allows(protocol.Retention) {
-		return nil
-	}
-	return fmt.Errorf(`%w: a retained file needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
-		roster.ErrRefused, protocol.Retention)
 }
 
 // NoteBackup records how far a backup has come, in the first shard. It returns false if there was none to forget.

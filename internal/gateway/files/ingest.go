@@ -10,7 +10,6 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -31,10 +30,6 @@ var (
 // Ingest is the settings by which a request's log records are given to files.
 type Ingest struct {
 	Settings *entry.BucketSettings
-	// RefusesPipelines is false for any bucket until the cluster has protocol.RefusedPipelines.
-	RefusesPipelines bool
-	// WholeLines says that the cluster has protocol.WholeLines.
-	WholeLines bool
 	// next is the revision after theirs. It is zero if they need no check.
 	next uint64
 	// gate, if set, holds back the commits of appends.
@@ -60,10 +55,7 @@ func (s *Service) CachedIngest(ctx context.Context, bucket string) (*Ingest, err
 }
 
 func ingestBy(r *roster.Roster, bucket string) *Ingest {
-	settings := r.RuleSet.SettingsOf(bucket)
-	return &Ingest{
-		Settings: settings, RefusesPipelines: r.Allows(protocol.RefusedPipelines) && !settings.GetIgnorePipelines(), WholeLines: r.Allows(protocol.WholeLines),
-	}
+	return &Ingest{Settings: r.RuleSet.SettingsOf(bucket)}
 }
 
 // CurrentIngest asks the root group for a bucket's settings.

@@ -6,7 +6,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -19,7 +18,7 @@ func readerOf(key *keyring.Key) uint64 { return xxhash.Sum64String(key.Namespace
 // A key that cannot delete the name needs no note, and so its reads cost no commit.
 func (s *Service) NoteEarlierRead(ctx context.Context, name string) error {
 	key := keyring.From(ctx)
-	if mayDelete := key == nil || key.Allow(keyring.Write, name) == nil; !mayDelete || !s.meta.Roster().Allows(protocol.GuardedMoves) {
+	if mayDelete := key == nil || key.Allow(keyring.Write, name) == nil; !mayDelete {
 		return nil
 	}
 	return s.noteRead(ctx, &catalog.NoteRead{Name: name, Reader: readerOf(key)})

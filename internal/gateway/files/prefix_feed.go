@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -57,13 +56,6 @@ func (s *Service) readFeed(ctx context.Context, bucket, prefix string, after Fee
 	shards := s.meta.Shards()
 	if err := cmp.Or(s.checkListing(ctx, Listing{Bucket: bucket, Prefix: prefix, Limit: 1}), after.check(shards)); err != nil {
 		return page, err
-	}
-	if after.IsZero() && !s.meta.Roster().Allows(protocol.PrefixFeeds) {
-		return page, nil
-	} else if !s.meta.Roster().Allows(protocol.PrefixFeeds) { // Another gateway has given the place, or none has.
-		if current, err := s.meta.RefreshRosterFor(ctx, flowKeyOf(ctx)); err != nil || !current.Allows(protocol.PrefixFeeds) {
-			return page, cmp.Or(err, errOtherCursor)
-		}
 	}
 	// Names from before a key may be those of a deleted bucket of the same name. So it goes on only from places that it was given.
 	key := keyring.From(ctx)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -15,8 +14,6 @@ import (
 func (s *Service) termsOf(r *Request) uint64 {
 	switch {
 	case r.IdempotencyKey == "" || r.Conditions == nil && r.DestinationConditions == nil && r.Stated == "":
-		return 0
-	case !s.meta.Roster().Allows(protocol.KeptRefusals):
 		return 0
 	case r.Stated != "":
 		return xxhash.Sum64String(r.Stated + " " + r.sender.Namespace())

@@ -6,7 +6,6 @@ import (
 	"fmt"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -69,7 +68,7 @@ func (w *write) mayTouchTrail() bool {
 		return r.ingest != nil && r.ingest.ofTrail
 	case r.Verb == catalog.Verb_VERB_DELETE, r.Verb == catalog.Verb_VERB_SET_EXPIRY, r.Verb == catalog.Verb_VERB_SET_TIER,
 		r.Past != nil, w.route.lost != nil && r.Destination == "", w.route.lost != nil && r.sender == nil:
-		return r.sender.MayPurge() && w.meta.Roster().Allows(protocol.AuditTrail)
+		return r.sender.MayPurge()
 	}
 	return false
 }

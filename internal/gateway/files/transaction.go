@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -64,9 +63,7 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 			return frozen, err
 		case frozen.Info != nil:
 			decide.Replaced, replaced = held.Pointer, frozen.Info
-			if c.meta.Roster().Allows(protocol.Retention) {
-				decide.FrozenUnder = frozen.Lifespan.GetFollowedRevision()
-			}
+			decide.FrozenUnder = frozen.Lifespan.GetFollowedRevision()
 			if decide.Assembly.GetCopyOf() == replaced.File {
 				decide.Assembly = decide.Assembly.CloneVT()
 				decide.Assembly.Inherited = frozen.Lifespan

@@ -43,7 +43,7 @@ type batch struct {
 	fineTimes fineTimes
 	// identified counts the bulk API's documents that have an id.
 	identified int
-	// beforeWholeLines has it make the lines that a gateway without protocol.WholeLines does, to which a retry may go.
+	// beforeWholeLines has a retry make the lines that its first attempt made before protocol.WholeLines.
 	beforeWholeLines bool
 	// pipeline is one that a document was meant to pass through.
 	pipeline string

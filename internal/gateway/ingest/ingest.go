@@ -79,10 +79,7 @@ type attempt struct {
 }
 
 func (a *attempt) run(ctx context.Context) error {
-	ours := a.Arrival.UTC().Format(time.RFC3339Nano) + " " + cmp.Or(a.Template, a.by.Settings.GetIngestKey(), DefaultTemplate)
-	if a.by.WholeLines {
-		ours = wholeLinesMark + ours
-	}
+	ours := wholeLinesMark + a.Arrival.UTC().Format(time.RFC3339Nano) + " " + cmp.Or(a.Template, a.by.Settings.GetIngestKey(), DefaultTemplate)
 	if err := a.sort(ctx, ours); err != nil {
 		return err
 	}
@@ -101,7 +98,7 @@ func (a *attempt) run(ctx context.Context) error {
 	return a.store(ctx, a.by)
 }
 
-// wholeLinesMark begins a routing that was made under protocol.WholeLines.
+// wholeLinesMark begins a routing. Those that a shard has from before protocol.WholeLines lack it.
 const wholeLinesMark = "+"
 
 // sort decodes the body into a new batch. A routing is a time of arrival and a template, with a space between.

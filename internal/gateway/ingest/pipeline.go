@@ -15,7 +15,7 @@ func namesPipeline(value string) bool { return value != "" && value != "_none" }
 // checkPipeline refuses a request whose sender counts on processing that Quarry does not do, such as the removal of secrets.
 func (a *attempt) checkPipeline() error {
 	switch {
-	case a.batch.pipeline == "" || !a.by.RefusesPipelines:
+	case a.batch.pipeline == "" || a.by.Settings.GetIgnorePipelines():
 		return nil
 	case a.by.MayBeStale():
 		return files.ErrStaleSettings // No shard would check the settings for these records.

@@ -7,7 +7,6 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/lineindex"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -62,7 +61,7 @@ func (s *Service) Cooperate(self string, mux rpc.Mux, network rpc.Network, curre
 
 // helpers returns the gateways that a search may ask. Each search begins elsewhere among them.
 func (s *Service) helpers() (nodes []*roster.Node) {
-	if s.peers == nil || !s.peers.roster().Allows(protocol.SharedSearches) {
+	if s.peers == nil {
 		return nil
 	}
 	all := s.peers.roster().WithRole(config.Gateway)

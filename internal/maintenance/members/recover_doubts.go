@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -18,12 +17,6 @@ import (
 func (o Operator) settleDoubts(ctx context.Context, known *roster.Roster, reports []*inspect.Report, verdicts meta.Verdicts) error {
 	if i := slices.IndexFunc(verdicts.Confirmed, func(subject string) bool { return slices.Contains(verdicts.Denied, subject) }); i >= 0 {
 		return fmt.Errorf("%w: %.80q is both confirmed and denied", ErrRefused, verdicts.Confirmed[i])
-	}
-	if !known.Allows(protocol.RecoveryQuestions) {
-		if len(verdicts.Confirmed) > 0 {
-			return fmt.Errorf(`%w: a removal can be confirmed only from version %d on: run "quarry node remove" after the recovery`, ErrRefused, protocol.RecoveryQuestions)
-		}
-		return nil
 	}
 	doubts, errs := make([][]*meta.Doubt, len(reports)), make([]error, len(reports))
 	o.inSteps(ctx, func() {

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
@@ -37,9 +36,7 @@ func (o Operator) changeZones(ctx context.Context, action string, command *roste
 		return err
 	}
 	refusal := check(current)
-	if !current.Allows(protocol.Zones) {
-		return refusal
-	} else if refusal != nil {
+	if refusal != nil {
 		command.Kind = nil
 	}
 	current, done, err := o.change(ctx, action, "zones", command)

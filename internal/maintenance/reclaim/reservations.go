@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -72,9 +71,6 @@ func (r ReservationRestorer) addGrowth(ctx context.Context, copies []stagedCopy)
 // addGrowthOfPage goes by what a slab's writer has said on leaving it. Until then, or if that has died, it reserves all that
 // compression has saved on the live records. That is too much, as only primed ones are spelled out by a repack.
 func (r ReservationRestorer) addGrowthOfPage(ctx context.Context, page []stagedCopy) (left []stagedCopy) {
-	if !r.Meta.Roster().Allows(protocol.PrimedStaging) {
-		return nil
-	}
 	ctx, cancel := r.Runtime.WithTimeout(ctx, passTimeout)
 	defer cancel()
 	ids := make([]slab.ID, len(page))

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -62,7 +61,7 @@ func (c *cleaner) startIfDue(ctx context.Context, backlog *meta.Backlog) {
 	}
 	s.nextAt.Store(now + int64(shortestPassPause))
 	nodes := c.meta.Roster()
-	if !nodes.Allows(protocol.LargeSlabs) || rank(nodes, c.name, shard) != 0 || !c.hasLeisure(shard) {
+	if rank(nodes, c.name, shard) != 0 || !c.hasLeisure(shard) {
 		return
 	}
 	if asked || now >= s.routineAt.Load() || c.forHardDisks() {

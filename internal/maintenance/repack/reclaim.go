@@ -9,14 +9,9 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/internal/metadata/roster"
 )
-
-var errNoReclaimingYet = fmt.Errorf(`%w: reclaiming needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`,
-	roster.ErrRefused, protocol.LargeSlabs)
 
 // Reclaiming is how far the repackers have come with the last Reclaim.
 type Reclaiming struct {
@@ -35,11 +30,6 @@ type Reclaiming struct {
 
 // Reclaim has the repackers empty every slab with bytes that are deleted by now. The shards remember that, and it returns at once.
 func (r *Repacker) Reclaim(ctx context.Context) error {
-	if nodes, err := r.meta.RefreshRoster(ctx); err != nil {
-		return err
-	} else if !nodes.Allows(protocol.LargeSlabs) {
-		return errNoReclaimingYet
-	}
 	return r.meta.EachShard(func(shard uint32) error {
 		result, err := r.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Reclaim{Reclaim: true}})
 		if err == nil && result.Outcome != catalog.Outcome_OUTCOME_DONE {
@@ -51,9 +41,6 @@ func (r *Repacker) Reclaim(ctx context.Context) error {
 
 // Reclaiming reads all holds.
 func (r *Repacker) Reclaiming(ctx context.Context) (Reclaiming, error) {
-	if !r.meta.Roster().Allows(protocol.LargeSlabs) {
-		return Reclaiming{}, errNoReclaimingYet
-	}
 	var mu sync.Mutex
 	all := Reclaiming{Done: true}
 	var unmoved []uint64

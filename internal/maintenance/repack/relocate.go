@@ -12,7 +12,6 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -52,7 +51,7 @@ func (r *Repacker) newRelocator() *relocator {
 // forHardDisks reports whether slabs are to be long. An SSD does not mind short files, and rewriting wears it.
 func (r *relocator) forHardDisks() bool {
 	nodes := r.meta.Roster()
-	return nodes.Allows(protocol.LargeSlabs) && placement.OnHardDisks(nodes) && placement.ShortestSlabLimit(nodes) == placement.LongestSlab
+	return placement.OnHardDisks(nodes) && placement.ShortestSlabLimit(nodes) == placement.LongestSlab
 }
 
 // hasLeisure lets new files come first, and the making of room in a full cluster.

@@ -90,7 +90,7 @@ func (r *Repairer) setHealth(shard uint32, health Health) {
 
 // Run works until ctx ends.
 func (r *Repairer) Run(ctx context.Context) {
-	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) }, func() { r.scrub(ctx) },
+	task.All(r.Runtime, func() { r.keepCordons(ctx) }, func() { r.watchShards(ctx) },
 		func() { r.watchSilentStores(ctx) }, func() { r.watchKept(ctx) })
 }
 

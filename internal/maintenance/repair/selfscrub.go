@@ -11,7 +11,6 @@ import (
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -67,7 +66,7 @@ func (s *Scrubber) Run(ctx context.Context) {
 		if !task.Sleep(ctx, s.Runtime, pause-task.Jitter(s.Runtime, pause/4)) {
 			return
 		}
-		if s.Meta.InTouch() && s.Meta.Roster().Allows(protocol.SelfScrub) {
+		if s.Meta.InTouch() {
 			s.pass(ctx, from)
 			from = 0
 		}

@@ -38,7 +38,6 @@ type Query struct {
 	//	*Query_PendingGc
 	//	*Query_Audit
 	//	*Query_Summary
-	//	*Query_Unscrubbed
 	//	*Query_Parts
 	//	*Query_InventoryDigest
 	//	*Query_SlabsOn
@@ -188,15 +187,6 @@ func (x *Query) GetSummary() *Page {
 	if x != nil {
 		if x, ok := x.Kind.(*Query_Summary); ok {
 			return x.Summary
-		}
-	}
-	return nil
-}
-
-func (x *Query) GetUnscrubbed() *Page {
-	if x != nil {
-		if x, ok := x.Kind.(*Query_Unscrubbed); ok {
-			return x.Unscrubbed
 		}
 	}
 	return nil
@@ -374,11 +364,6 @@ type Query_Summary struct {
 	Summary *Page `protobuf:"bytes,10,opt,name=summary,proto3,oneof"`
 }
 
-type Query_Unscrubbed struct {
-	// The slab records that the scrub comes to next.
-	Unscrubbed *Page `protobuf:"bytes,11,opt,name=unscrubbed,proto3,oneof"`
-}
-
 type Query_Parts struct {
 	Parts *ListParts `protobuf:"bytes,12,opt,name=parts,proto3,oneof"`
 }
@@ -461,8 +446,6 @@ func (*Query_PendingGc) isQuery_Kind() {}
 func (*Query_Audit) isQuery_Kind() {}
 
 func (*Query_Summary) isQuery_Kind() {}
-
-func (*Query_Unscrubbed) isQuery_Kind() {}
 
 func (*Query_Parts) isQuery_Kind() {}
 
@@ -2140,7 +2123,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xcf\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x9d\n" +
 	"\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
@@ -2156,10 +2139,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"pending_gc\x18\b \x01(\v2\x14.quarry.catalog.PageH\x00R\tpendingGc\x12-\n" +
 	"\x05audit\x18\t \x01(\v2\x15.quarry.catalog.AuditH\x00R\x05audit\x120\n" +
 	"\asummary\x18\n" +
-	" \x01(\v2\x14.quarry.catalog.PageH\x00R\asummary\x126\n" +
-	"\n" +
-	"unscrubbed\x18\v \x01(\v2\x14.quarry.catalog.PageH\x00R\n" +
-	"unscrubbed\x121\n" +
+	" \x01(\v2\x14.quarry.catalog.PageH\x00R\asummary\x121\n" +
 	"\x05parts\x18\f \x01(\v2\x19.quarry.catalog.ListPartsH\x00R\x05parts\x12+\n" +
 	"\x10inventory_digest\x18\x14 \x01(\tH\x00R\x0finventoryDigest\x124\n" +
 	"\bslabs_on\x18\x15 \x01(\v2\x17.quarry.catalog.SlabsOnH\x00R\aslabsOn\x122\n" +
@@ -2175,7 +2155,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\achanges\x18\xdc\x01 \x01(\v2\x17.quarry.catalog.ChangesH\x00R\achanges\x12>\n" +
 	"\vprefix_feed\x18\x88\t \x01(\v2\x1a.quarry.catalog.PrefixFeedH\x00R\n" +
 	"prefixFeedB\x06\n" +
-	"\x04kind\"\xb3\x01\n" +
+	"\x04kindJ\x04\b\v\x10\f\"\xb3\x01\n" +
 	"\n" +
 	"PrefixFeed\x12\x17\n" +
 	"\x06prefix\x18\x88\t \x01(\tR\x06prefix\x12+\n" +
@@ -2398,52 +2378,51 @@ var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	10, // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
 	12, // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
 	10, // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
-	10, // 11: quarry.catalog.Query.unscrubbed:type_name -> quarry.catalog.Page
-	7,  // 12: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
-	9,  // 13: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
-	10, // 14: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
-	10, // 15: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
-	10, // 16: quarry.catalog.Query.partly_dead_holds:type_name -> quarry.catalog.Page
-	11, // 17: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
-	10, // 18: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
-	12, // 19: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
-	10, // 20: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
-	10, // 21: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
-	3,  // 22: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
-	1,  // 23: quarry.catalog.Query.prefix_feed:type_name -> quarry.catalog.PrefixFeed
-	20, // 24: quarry.catalog.PrefixFeedPage.departures:type_name -> quarry.catalog.Departure
-	16, // 25: quarry.catalog.PrefixFeedPage.present:type_name -> quarry.catalog.Listed
-	21, // 26: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	5,  // 27: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
-	22, // 28: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	23, // 29: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	22, // 30: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	24, // 31: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	25, // 32: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	26, // 33: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	27, // 34: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	28, // 35: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	12, // 36: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	16, // 37: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	17, // 38: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	18, // 39: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	13, // 40: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	29, // 41: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	30, // 42: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	21, // 43: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	31, // 44: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	32, // 45: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
-	15, // 46: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
-	2,  // 47: quarry.catalog.Answer.prefix_feed:type_name -> quarry.catalog.PrefixFeedPage
-	33, // 48: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	34, // 49: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	35, // 50: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	36, // 51: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	52, // [52:52] is the sub-list for method output_type
-	52, // [52:52] is the sub-list for method input_type
-	52, // [52:52] is the sub-list for extension type_name
-	52, // [52:52] is the sub-list for extension extendee
-	0,  // [0:52] is the sub-list for field type_name
+	7,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
+	9,  // 12: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
+	10, // 13: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
+	10, // 14: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
+	10, // 15: quarry.catalog.Query.partly_dead_holds:type_name -> quarry.catalog.Page
+	11, // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	10, // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
+	12, // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	10, // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
+	10, // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
+	3,  // 21: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
+	1,  // 22: quarry.catalog.Query.prefix_feed:type_name -> quarry.catalog.PrefixFeed
+	20, // 23: quarry.catalog.PrefixFeedPage.departures:type_name -> quarry.catalog.Departure
+	16, // 24: quarry.catalog.PrefixFeedPage.present:type_name -> quarry.catalog.Listed
+	21, // 25: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	5,  // 26: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
+	22, // 27: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	23, // 28: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	22, // 29: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	24, // 30: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	25, // 31: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	26, // 32: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	27, // 33: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	28, // 34: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	12, // 35: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	16, // 36: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	17, // 37: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	18, // 38: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	13, // 39: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	29, // 40: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	30, // 41: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	21, // 42: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	31, // 43: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	32, // 44: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
+	15, // 45: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
+	2,  // 46: quarry.catalog.Answer.prefix_feed:type_name -> quarry.catalog.PrefixFeedPage
+	33, // 47: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	34, // 48: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	35, // 49: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	36, // 50: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -2465,7 +2444,6 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_PendingGc)(nil),
 		(*Query_Audit)(nil),
 		(*Query_Summary)(nil),
-		(*Query_Unscrubbed)(nil),
 		(*Query_Parts)(nil),
 		(*Query_InventoryDigest)(nil),
 		(*Query_SlabsOn)(nil),

@@ -140,15 +140,6 @@ func (m *Query_Summary) CloneVT() isQuery_Kind {
 	return r
 }
 
-func (m *Query_Unscrubbed) CloneVT() isQuery_Kind {
-	if m == nil {
-		return (*Query_Unscrubbed)(nil)
-	}
-	r := new(Query_Unscrubbed)
-	r.Unscrubbed = m.Unscrubbed.CloneVT()
-	return r
-}
-
 func (m *Query_Parts) CloneVT() isQuery_Kind {
 	if m == nil {
 		return (*Query_Parts)(nil)
@@ -1109,31 +1100,6 @@ func (this *Query_Summary) EqualVT(thatIface isQuery_Kind) bool {
 		return false
 	}
 	if p, q := this.Summary, that.Summary; p != q {
-		if p == nil {
-			p = &Page{}
-		}
-		if q == nil {
-			q = &Page{}
-		}
-		if !p.EqualVT(q) {
-			return false
-		}
-	}
-	return true
-}
-
-func (this *Query_Unscrubbed) EqualVT(thatIface isQuery_Kind) bool {
-	that, ok := thatIface.(*Query_Unscrubbed)
-	if !ok {
-		return false
-	}
-	if this == that {
-		return true
-	}
-	if this == nil && that != nil || this != nil && that == nil {
-		return false
-	}
-	if p, q := this.Unscrubbed, that.Unscrubbed; p != q {
 		if p == nil {
 			p = &Page{}
 		}
@@ -2686,29 +2652,6 @@ func (m *Query_Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i = protohelpers.EncodeVarint(dAtA, i, 0)
 		i--
 		dAtA[i] = 0x52
-	}
-	return len(dAtA) - i, nil
-}
-func (m *Query_Unscrubbed) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Query_Unscrubbed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	i := len(dAtA)
-	if m.Unscrubbed != nil {
-		size, err := m.Unscrubbed.MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x5a
-	} else {
-		i = protohelpers.EncodeVarint(dAtA, i, 0)
-		i--
-		dAtA[i] = 0x5a
 	}
 	return len(dAtA) - i, nil
 }
@@ -4944,20 +4887,6 @@ func (m *Query_Summary) SizeVT() (n int) {
 	}
 	return n
 }
-func (m *Query_Unscrubbed) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Unscrubbed != nil {
-		l = m.Unscrubbed.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	} else {
-		n += 3
-	}
-	return n
-}
 func (m *Query_Parts) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -6244,47 +6173,6 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Query_Summary{Summary: v}
-			}
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unscrubbed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Query_Unscrubbed); ok {
-				if err := oneof.Unscrubbed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Page{}
-				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &Query_Unscrubbed{Unscrubbed: v}
 			}
 			iNdEx = postIndex
 		case 12:
@@ -11526,47 +11414,6 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Query_Summary{Summary: v}
-			}
-			iNdEx = postIndex
-		case 11:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Unscrubbed", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if oneof, ok := m.Kind.(*Query_Unscrubbed); ok {
-				if err := oneof.Unscrubbed.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				v := &Page{}
-				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-				m.Kind = &Query_Unscrubbed{Unscrubbed: v}
 			}
 			iNdEx = postIndex
 		case 12:

@@ -60,8 +60,6 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.slabs.onStore(q.SlabsOn)
 	case *Query_InventoryDigest:
 		return &Answer{InventoryDigest: v.inventories.digest(q.InventoryDigest)}
-	case *Query_Unscrubbed:
-		return v.slabs.unscrubbed()
 	case *Query_Suspects:
 		return v.slabs.page(suspectQueue, q.Suspects)
 	case *Query_Keeping:

@@ -25,8 +25,6 @@ type Config struct {
 	IsHardDisk func(store string) bool
 	// Key is known to the meta nodes alone.
 	Key []byte
-	// Brief reports whether the cluster has reached protocol.BriefWitnesses. It must not block.
-	Brief func() bool
 	// Identity may be nil, and may hold ExcludedStoresFile.
 	Identity disk.Dir
 	// ChangedAt holds, for each group, the log index of the last change that the stores should hear of.

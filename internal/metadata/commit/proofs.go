@@ -36,8 +36,6 @@ var errForgedPoint = errors.New("the store claims to have seen what no meta node
 // sealingWitnesses takes an answer with a forged point for no answer.
 type sealingWitnesses struct {
 	stores Stores
-	// brief reports whether the cluster has reached protocol.BriefWitnesses.
-	brief func() bool
 	// macs have a key that is known to the meta nodes alone.
 	macs sync.Pool
 	// sealed has each group's latest points, since several stores are told each, and readers hear it back.
@@ -45,7 +43,7 @@ type sealingWitnesses struct {
 }
 
 func newSealingWitnesses(config Config) *sealingWitnesses {
-	return &sealingWitnesses{stores: config.Stores, brief: config.Brief, macs: sync.Pool{New: func() any { return hmac.New(sha256.New, config.Key) }}}
+	return &sealingWitnesses{stores: config.Stores, macs: sync.Pool{New: func() any { return hmac.New(sha256.New, config.Key) }}}
 }
 
 func (w *sealingWitnesses) Seen(ctx context.Context, address string, groups ...uint32) (*timeline.Points, error) {
@@ -70,7 +68,7 @@ func (w *sealingWitnesses) sign(request *timeline.Updates) *timeline.Updates {
 	defer w.macs.Put(mac)
 	updates := make([]timeline.Update, len(request.Updates))
 	signed := &timeline.Updates{Updates: make([]*timeline.Update, len(updates)), Urgent: request.Urgent}
-	signed.Brief = request.Urgent && len(request.Seals) == 0 && w.brief()
+	signed.Brief = request.Urgent && len(request.Seals) == 0
 	for i, u := range request.Updates {
 		updates[i] = timeline.Update{
 			Latest: w.withSeal(mac, u.Latest), Checked: u.Checked, LacksChecked: u.LacksChecked, Refill: u.Refill, Entries: u.Entries, CheckedTail: u.CheckedTail,

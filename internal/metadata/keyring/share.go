@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // A shared URL is stored nowhere. Its ticket is KEY.EXPIRY.LENGTH.SIGNATURE: the id of the key that signed it, a
@@ -95,7 +94,7 @@ func (r *Ring) ByTicket(ctx context.Context, ticket, name string) (*Key, error) 
 		}
 		return lender.Revocation()
 	}})
-	if length == wholeName && r.root.Roster().Allows(protocol.ConfinedToAName) {
+	if length == wholeName {
 		key.loan.ending = entry.EndOfName
 	}
 	return key, key.Revocation()

@@ -3,7 +3,6 @@ package meta
 import (
 	"math"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -36,7 +35,7 @@ func (c *Client) keepFormerAccess(known, next *roster.Roster) {
 
 // formerAccess returns nil unless the store's roster has left the timeline that the store has witnessed.
 func (c *Client) formerAccess() *roster.FormerAccess {
-	if former := c.former.Load(); former != nil && c.witnessed != nil && former.Timeline == c.witnessed().GetTimeline() && c.Roster().Allows(protocol.FormerAccess) {
+	if former := c.former.Load(); former != nil && c.witnessed != nil && former.Timeline == c.witnessed().GetTimeline() {
 		return former
 	}
 	return nil

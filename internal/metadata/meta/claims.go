@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
@@ -134,9 +133,7 @@ func (s *Server) backlogs(context.Context, *BacklogsRequest) (*Backlogs, error) 
 		state := view.Ask(catalog.SummaryQuery())
 		backlog := &Backlog{Shard: shard, Due: s.claims.anyWanted(shard), OverdueNanos: state.Overdue, WrittenBytes: state.Summary.WrittenBytes}
 		backlog.Floor, backlog.Files = state.Summary.Floor, state.Summary.BacklogFiles
-		if state.Summary.Allows(protocol.LargeSlabs) {
-			backlog.GarbageBytes, backlog.ReclaimBefore = state.Summary.GarbageBytes, state.Summary.ReclaimBefore
-		}
+		backlog.GarbageBytes, backlog.ReclaimBefore = state.Summary.GarbageBytes, state.Summary.ReclaimBefore
 		view.Due(func(uint64, uint64) bool {
 			backlog.Due = true
 			return false

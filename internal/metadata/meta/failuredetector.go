@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -73,6 +74,9 @@ func (s *Server) record(ctx context.Context, node *roster.Node) error {
 	command := &roster.Command{Kind: &roster.Command_Node{Node: node}, FoundingVersion: s.speaks.Newest, LeastVersion: s.speaks.Oldest}
 	if s.applied.Load().PredatesVersions() || s.client.Roster().PredatesVersions() { // The leader may not have applied its log yet.
 		command.FoundingVersion = s.speaks.Oldest // What later versions change waits for the operator's finish, as in any old cluster.
+	}
+	if known := max(s.applied.Load().GetClusterVersion(), s.client.Roster().ClusterVersion); known != 0 && known < protocol.RefusedPipelines {
+		command.SparesPipelines = s.speaks.Oldest >= protocol.RefusedPipelines
 	}
 	if node.RevivedAt > s.applied.Load().Node(node.Name).GetRevivedAt() {
 		command.SealSalt = roster.SealSaltFor(node, s.rt.Random)

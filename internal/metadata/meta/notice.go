@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 )
 
@@ -20,9 +19,6 @@ type Notice uint64
 // Announce tells some shards' leaders that commands will follow, whose requests have all come already. It does not block.
 // The grid is zero unless the call comes on a beat of one.
 func (c *Client) Announce(shards []uint32, grid time.Duration) Notice {
-	if !c.Roster().Allows(protocol.CommonGrid) {
-		grid = 0
-	}
 	c.notices.CompareAndSwap(0, c.rt.Random()>>1|1)
 	number := c.notices.Add(1)
 	var nodes []uint64

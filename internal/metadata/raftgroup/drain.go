@@ -108,10 +108,8 @@ func (g *group) toWire(m *raftpb.Message) *Message {
 	if m.GetType() == raftpb.MsgHeartbeatResp || m.GetType() == raftpb.MsgAppResp {
 		g.tellLag(message)
 		message.LogMicros = uint64(time.Duration(g.host.logTimes.usual.Load()).Microseconds())
-		if g.host.tellsLoad.Load() {
-			message.LostMicros = uint64(time.Duration(g.host.stalls.told.Load()).Microseconds())
-			message.Busy, message.Crowded = g.host.gathering.busy.Load(), g.host.gathering.crowded.Load()
-		}
+		message.LostMicros = uint64(time.Duration(g.host.stalls.told.Load()).Microseconds())
+		message.Busy, message.Crowded = g.host.gathering.busy.Load(), g.host.gathering.crowded.Load()
 	}
 	if m.GetType() == raftpb.MsgPreVote {
 		message.Applied = &Position{Index: g.applied.Index, Term: g.applied.Term}

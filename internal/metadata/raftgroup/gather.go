@@ -24,7 +24,7 @@ type gathering struct {
 }
 
 // SetBusy says whether the groups would gain by having one leader.
-func (h *Host) SetBusy(busy bool) { h.gathering.busy.Store(busy && h.tellsLoad.Load()) }
+func (h *Host) SetBusy(busy bool) { h.gathering.busy.Store(busy) }
 
 // gathers returns GroupStatus.Gathers.
 func (g *group) gathers() bool {

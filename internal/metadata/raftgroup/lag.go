@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -64,7 +63,7 @@ func (g *group) tickLag() {
 // tellLag goes into the answers to a leader.
 func (g *group) tellLag(m *Message) {
 	lag := g.lagTicks()
-	if allows := g.host.config.Allows; lag >= laggingTicks && (allows == nil || allows(protocol.FollowerLag)) {
+	if lag >= laggingTicks {
 		m.LagTicks = uint32(lag)
 	}
 	m.Slow = m.Slow || lag >= laggingTicks

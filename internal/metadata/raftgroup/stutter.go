@@ -109,5 +109,5 @@ func (l *leadership) steadyBound() time.Duration {
 func (g *group) stutters() bool {
 	g.lead.own().lost = time.Duration(g.host.stalls.told.Load())
 	lost := time.Duration(g.host.stalls.lost.Load())
-	return lost > leastLoss && g.host.tellsLoad.Load() && lost > g.lead.steadyBound()
+	return lost > leastLoss && lost > g.lead.steadyBound()
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -42,7 +41,6 @@ func (h *Host) runTicker(ctx context.Context) {
 	for task.Sleep(ctx, h.rt, task.ToGrain(h.rt, tickInterval)) {
 		h.ticks.Add(1)
 		h.clocks.tick()
-		h.tellsLoad.Store(h.config.Allows == nil || h.config.Allows(protocol.ComparedLeaders))
 		h.coolsDown.Store(h.cooldown.Lasts(h.rt.Elapsed()))
 		h.gathering.crowded.Store(h.gathering.cooldown.Lasts(h.rt.Elapsed()))
 		h.tickStalls()

@@ -10,13 +10,18 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-func TestAnUpgradeHasAllBucketsIgnorePipelinesAndLeavesRoomForOtherSettings(t *testing.T) {
+func TestOnlyAnEarlierProgramsFinishHasAllBucketsIgnorePipelines(t *testing.T) {
 	before := founded(3, "abc", "abc")
 	before.ClusterVersion = protocol.RefusedPipelines - 1
 	for i := range roster.MaxBuckets - 1 {
 		before.Buckets = append(before.Buckets, fmt.Sprintf("%s%05d", strings.Repeat("x", 58), i))
 	}
 	before.RuleSet = &entry.RuleSet{Revision: 7, Settings: []*entry.BucketSettings{{Bucket: roster.DefaultBucket, IngestKey: new("log")}}}
+	restart := &roster.Command{Kind: &roster.Command_Node{Node: before.Node("meta-1").CloneVT()}, LeastVersion: protocol.RefusedPipelines, SparesPipelines: true}
+	restart.GetNode().NewestVersion = present
+	if restarted := before.Apply(restart); !restarted.Allows(protocol.RefusedPipelines) || restarted.RuleSet.SettingsOf(roster.DefaultBucket).GetIgnorePipelines() {
+		t.Fatalf("a restart has led to version %d, with %v", restarted.ClusterVersion, restarted.RuleSet.SettingsOf(roster.DefaultBucket))
+	}
 	after := speaking(before, "meta-1", present).RuleSet
 	for _, bucket := range before.Buckets {
 		if !after.SettingsOf(bucket).GetIgnorePipelines() || before.RuleSet.SettingsOf(bucket).GetIgnorePipelines() {

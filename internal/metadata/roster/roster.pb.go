@@ -1368,6 +1368,8 @@ type Command struct {
 	// a version takes the first. One that is below the second has been restarted whole, and takes that.
 	FoundingVersion uint32 `protobuf:"varint,201,opt,name=founding_version,json=foundingVersion,proto3" json:"founding_version,omitempty"`
 	LeastVersion    uint32 `protobuf:"varint,202,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
+	// With a least_version that raises the cluster's: no bucket comes to ignore pipelines. No earlier program may run in such a cluster.
+	SparesPipelines bool `protobuf:"varint,1290,opt,name=spares_pipelines,json=sparesPipelines,proto3" json:"spares_pipelines,omitempty"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With a receipt: what the failure of a PutBucket's match is kept under, so that it binds all attempts. It needs protocol.KeptRefusals.
@@ -1699,6 +1701,13 @@ func (x *Command) GetLeastVersion() uint32 {
 		return x.LeastVersion
 	}
 	return 0
+}
+
+func (x *Command) GetSparesPipelines() bool {
+	if x != nil {
+		return x.SparesPipelines
+	}
+	return false
 }
 
 func (x *Command) GetReceipt() *Receipt {
@@ -3033,7 +3042,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xef\x0f\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\x9b\x10\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -3072,7 +3081,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\tset_audit\x18\xa2\f \x01(\tH\x00R\bsetAudit\x12$\n" +
 	"\raudited_since\x18\xa3\f \x01(\x04R\fauditedSince\x12*\n" +
 	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
-	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x120\n" +
+	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x12*\n" +
+	"\x10spares_pipelines\x18\x8a\n" +
+	" \x01(\bR\x0fsparesPipelines\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12 \n" +
 	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
 	"refusalKey\x12!\n" +

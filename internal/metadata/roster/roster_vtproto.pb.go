@@ -432,6 +432,7 @@ func (m *Command) CloneVT() *Command {
 	r.AuditedSince = m.AuditedSince
 	r.FoundingVersion = m.FoundingVersion
 	r.LeastVersion = m.LeastVersion
+	r.SparesPipelines = m.SparesPipelines
 	r.Receipt = m.Receipt.CloneVT()
 	r.FilesFollow = m.FilesFollow
 	r.Subject = m.Subject
@@ -1814,6 +1815,9 @@ func (this *Command) EqualVT(that *Command) bool {
 		return false
 	}
 	if string(this.RefusalKey) != string(that.RefusalKey) {
+		return false
+	}
+	if this.SparesPipelines != that.SparesPipelines {
 		return false
 	}
 	if this.AuditedSince != that.AuditedSince {
@@ -4117,6 +4121,18 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
+	if m.SparesPipelines {
+		i--
+		if m.SparesPipelines {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RefusalKey) > 0 {
 		i -= len(m.RefusalKey)
 		copy(dAtA[i:], m.RefusalKey)
@@ -6281,6 +6297,9 @@ func (m *Command) SizeVT() (n int) {
 	l = len(m.RefusalKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SparesPipelines {
+		n += 3
 	}
 	if m.AuditedSince != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AuditedSince))
@@ -11241,6 +11260,26 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 				m.RefusalKey = []byte{}
 			}
 			iNdEx = postIndex
+		case 1290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SparesPipelines", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SparesPipelines = bool(v != 0)
 		case 1320:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetZones", wireType)
@@ -17792,6 +17831,26 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RefusalKey = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 1290:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SparesPipelines", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SparesPipelines = bool(v != 0)
 		case 1320:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetZones", wireType)

@@ -40,7 +40,7 @@ func (r *Roster) setSettings(command *Command, bucket string, settings *entry.Bu
 	r.RuleSet.Settings = r.RuleSet.SettingsWith(bucket, settings)
 }
 
-// keepIgnoringPipelines comes with protocol.RefusedPipelines, so that the upgrade stops no shipper that worked before it.
+// keepIgnoringPipelines replays the finish that c42108a5 made to protocol.RefusedPipelines.
 func (r *Roster) keepIgnoringPipelines() {
 	before := r.RuleSet
 	r.RuleSet = &entry.RuleSet{Revision: before.GetRevision() + 1, Rules: before.GetRules(), Followed: before.GetFollowed(), Unannounced: before.GetUnannounced()}

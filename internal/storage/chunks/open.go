@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -58,7 +57,7 @@ func (s *openSlab) reportLength() {
 	ctx, cancel := c.rt.WithTimeout(context.Background(), longestReport)
 	defer cancel()
 	leave := &catalog.LeaveSlab{Slab: s.record.Id, Writer: s.record.Writer, Length: s.length, Record: s.record}
-	if s.record.Kind == catalog.SlabKind_SLAB_KIND_STAGING && c.meta.Roster().Allows(protocol.PrimedStaging) {
+	if s.record.Kind == catalog.SlabKind_SLAB_KIND_STAGING {
 		leave.GrowthBytes = new(s.growth) // For its stores, which forget that when they restart.
 	}
 	// If it never arrives, the reclaimer asks the stores.
