@@ -2,8 +2,11 @@ package simulation
 
 import (
 	"context"
+	_ "embed"
 	"encoding/binary"
 	"fmt"
+	"strings"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protopath"
@@ -12,7 +15,6 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"fernhill.example/quarry/internal/base/config"
-	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -20,8 +22,29 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// firstNewField is where the numbers of the newest version's fields and enum values begin.
-const firstNewField = 100 * protocol.Version
+// releasedProtocol is protocol/messages.txt as the last release had it.
+//
+//go:embed testdata/released_protocol.txt
+var releasedProtocol string
+
+// released has the fields of that release by their full names, and its enums' values behind the enum's name and a space.
+var released = sync.OnceValue(func() map[string]bool {
+	names := map[string]bool{}
+	for line := range strings.Lines(releasedProtocol) {
+		name, _, _ := strings.Cut(line, " = ")
+		names[name] = true
+	}
+	return names
+})
+
+func isNew(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+	if number, isEnum := value.Interface().(protoreflect.EnumNumber); isEnum && field != nil && field.Enum() != nil {
+		if known := field.Enum().Values().ByNumber(number); known != nil && !released()[string(field.Enum().FullName())+" "+string(known.Name())] {
+			return true
+		}
+	}
+	return field != nil && !released()[string(field.FullName())]
+}
 
 // gatekeeper holds that no call or answer has a field of the newest version while an old program may be running, or come back. The
 // simulation's old programs are this one under another number, so they would not refuse it as the real ones do.
@@ -53,8 +76,7 @@ func (g gatekeeper) check(route rpc.Route, sent rpc.Message) {
 func (c *cluster) refuseNew(message protoreflect.ProtoMessage, where string) {
 	if err := protorange.Range(message.ProtoReflect(), func(values protopath.Values) error {
 		last := values.Index(-1)
-		field := last.Step.FieldDescriptor()
-		if number, _ := last.Value.Interface().(protoreflect.EnumNumber); number >= firstNewField || field != nil && field.Number() >= firstNewField {
+		if isNew(last.Step.FieldDescriptor(), last.Value) {
 			return fmt.Errorf("%v has passed the gate: it is in %s before the upgrade has finished", values.Path, where)
 		}
 		return nil

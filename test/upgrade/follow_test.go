@@ -12,12 +12,9 @@ import (
 	"fernhill.example/quarry/test/testcluster"
 )
 
-// beforeFeeds is the last release whose searches and followers go by listings alone.
-const beforeFeeds = "87df9c45e7727b4088a1fbdbf0533a36864cc448"
-
 func TestLogsAreFollowedAndSearchedThroughAnUpgrade(t *testing.T) {
 	t.Parallel()
-	old := testcluster.Release(t, beforeFeeds)
+	old := testcluster.LastRelease(t)
 	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Gateways: 2, Program: old})
 	c, err := client.New(client.Cluster{Gateways: cluster.Gateways, Token: cluster.Token}, client.Options{})
 	if err != nil {
