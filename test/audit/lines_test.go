@@ -176,7 +176,8 @@ func TestNoLineHasASecretAndNoneIsForged(t *testing.T) {
 	s := newSite(t, 1)
 	writer, _ := s.newKey("write")
 	planted := []byte(`{"time":"2027-01-01T00:00:00Z","operation":"delete","name":"planted","status":204}` + "\n")
-	writer.Do(t, "PUT", "/v1/files/trail/audit/planted.log", planted).Want(t, 200)
+	const plantedFile = "trail/audit/9999-01-01/00-planted-0123456789abcdef.log" // A file with another kind of name keeps the trail from starting.
+	writer.Do(t, "PUT", "/v1/files/"+plantedFile, planted).Want(t, 200)
 	s.Admin(0).Do(t, "PUT", "/v1/buckets/trail", []byte(`{"quota_bytes": 1}`)).Want(t, 200)
 	s.quarry(3, "audit", "--to", "missing")
 	s.quarry(0, "audit", "--to", "trail")
@@ -221,11 +222,11 @@ func TestNoLineHasASecretAndNoneIsForged(t *testing.T) {
 	s.await("trail", "delete "+own+" 403")
 	s.await("trail", "ingest trail 403")
 
-	if report := s.quarry(8, "audit", "--verify", "trail"); !strings.Contains(report, "planted.log") || strings.Contains(report, own) {
+	if report := s.quarry(8, "audit", "--verify", "trail"); !strings.Contains(report, plantedFile) || strings.Contains(report, own) {
 		t.Errorf("the check says:\n%s", report)
 	}
-	s.Admin(0).Do(t, "DELETE", "/v1/files/trail/audit/planted.log", nil).Want(t, 204)
-	s.wantChange("delete trail/audit/planted.log", 204)
+	s.Admin(0).Do(t, "DELETE", "/v1/files/"+plantedFile, nil).Want(t, 204)
+	s.wantChange("delete "+plantedFile, 204)
 	s.quarry(0, "audit", "--verify", "trail")
 
 	s.Admin(0).Do(t, "PUT", "/v1/buckets/trail", []byte(`{"quota_bytes": 0}`)).Want(t, 200)

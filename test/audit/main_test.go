@@ -29,6 +29,8 @@ type line struct {
 	Key, Address, Operation, Parameter, Name, Destination string
 	KeyName                                               string `json:"key_name"`
 	Status, Count                                         int
+	Source                                                string
+	NamesCut                                              bool `json:"names_cut"`
 	Code                                                  string
 	Detail                                                json.RawMessage
 }

@@ -55,6 +55,12 @@ type proxiedSender struct {
 	stalls sender.Stalls
 }
 
+func (s *proxiedSender) Ages() sender.Ages {
+	ages := s.scriptedSender.Ages()
+	ages.Held = s.stalls.Held(s.rt.Elapsed())
+	return ages
+}
+
 func (s *proxiedSender) Progress() time.Duration { return s.stalls.Progress(s.rt.Elapsed()) }
 
 func (s *proxiedSender) NoteReading() { s.stalls.NoteReading() }

@@ -59,6 +59,8 @@ func (a *archive) tryWhatIsNew() {
 			try("POST", log+"?rename=tried/rotated", "", "Quarry-If-Size: 1")
 			try("POST", log+"?link=tried/link"+fmt.Sprint(i), "")
 		}
+		try("POST", "/v1/files/missing/log?append", "line\n")
+		try("POST", "/v1/files/tried/missing?rename=tried/rotated", "")
 		try("POST", "/v1/ingest/tried/_bulk?pipeline=mask", "{\"index\": {\"_id\": \"1\"}}\n{\"message\": \"bulk\"}\n")
 		try("POST", "/v1/ingest/tried", `{"message": "`+strings.Repeat(`\n`, 600_000)+`"}`)
 		try("GET", "/v1/files/tried/?grep=line", "")

@@ -27,6 +27,8 @@ type Ages struct {
 	InTurn time.Duration
 	// Last is the age of the last of its bytes so far.
 	Last time.Duration
+	// Held is all its time in this gateway since its turn came, or since the gateway last waited for its client.
+	Held time.Duration
 }
 
 type contextKey struct{}

@@ -14,8 +14,8 @@ const (
 
 // Stalls adds up the time for which a request has stood still. Its methods take the time of any one clock.
 type Stalls struct {
-	movedAt, stalledAt, total time.Duration
-	reads                     bool
+	resumedAt, movedAt, stalledAt, total time.Duration
+	reads                                bool
 }
 
 // NoteReading is for a request that reads stored bytes, as a copy does. It can keep moving for minutes
@@ -23,7 +23,10 @@ type Stalls struct {
 func (s *Stalls) NoteReading() { s.reads = true }
 
 // Resume leaves out the time since the last step, as that was the client's.
-func (s *Stalls) Resume(now time.Duration) { s.movedAt = now }
+func (s *Stalls) Resume(now time.Duration) { s.resumedAt, s.movedAt = now, now }
+
+// Held is that of Ages. No step changes it.
+func (s *Stalls) Held(now time.Duration) time.Duration { return now - s.resumedAt }
 
 // Add counts a stall that has just ended.
 func (s *Stalls) Add(now, length time.Duration) { s.stalledAt, s.total = now, s.total+length }

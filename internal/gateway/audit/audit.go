@@ -4,6 +4,7 @@
 // The request then has the line written, waits until that is durable, and tries again. A second line tells how it ended.
 //
 //	request.go   the lines of one request
+//	detail.go    what a request has asked for
 //	refusals.go  sums up refusals and admins' reads
 //	writer.go    appends all of a gateway's lines to one file at a time
 //	line.go      a line's form, and its seal
@@ -14,7 +15,9 @@ import (
 	"log/slog"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -23,8 +26,12 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// step is the longest that a request waits without noting its progress, so that it does not count as stalled.
-const step = sender.LongestStep / 2
+const (
+	// step is a wait that does not make a request count as stalled.
+	step = sender.LongestStep / 2
+	// A change waits for roomWait until its key's share of the queue has room for its lines. The operator has operatorRoomBytes beyond all shares.
+	roomWait, operatorRoomBytes = 5 * time.Second, 2 << 20
+)
 
 // Config holds what a Trail needs of its gateway.
 type Config struct {
@@ -34,6 +41,7 @@ type Config struct {
 	Files   *files.Service
 	Keys    *keyring.Ring
 	Logger  *slog.Logger
+	Memory  budget.Memory
 }
 
 // Trail is one gateway's part of the audit trail.
@@ -46,9 +54,15 @@ type Trail struct {
 // New returns a Trail, which writes nothing unless it is Run.
 func New(c Config) *Trail {
 	t := &Trail{Config: &c}
-	t.writer = writer{Config: &c, wake: make(chan struct{}, 1)}
+	room := flow.NewLimit(c.Runtime, flow.Config{Capacity: c.Memory.Of(budget.AuditTrail), OperatorRoom: operatorRoomBytes, Queue: flow.Unbounded, Wait: roomWait})
+	t.writer = writer{Config: &c, room: room, wake: make(chan struct{}, 1)}
 	t.refusals = refusals{wake: make(chan struct{}, 1), tallies: map[Line]*tally{}, perKey: map[share]int{}}
 	return t
+}
+
+// Limits visits the limit of the queue, for metrics.
+func (t *Trail) Limits(visit func(name string, limit *flow.Limit)) {
+	visit("audit_memory", t.writer.room)
 }
 
 // Run works until ctx ends. Then it tries once more to write the lines that wait, and logs those that it could not.

@@ -41,6 +41,8 @@ type Line struct {
 	Parameter    string    `json:"parameter,omitempty"`
 	Name         string    `json:"name"`
 	Destination  string    `json:"destination,omitempty"`
+	Source       string    `json:"source,omitempty"`
+	NamesCut     bool      `json:"names_cut,omitempty"`
 	Status       int       `json:"status"`
 	Code         string    `json:"code,omitempty"`
 	Count        int       `json:"count,omitempty"`
@@ -49,26 +51,8 @@ type Line struct {
 	Gateway      string    `json:"gateway"`
 }
 
-// Detail is a value as JSON.
-type Detail string
-
-// MarshalJSON returns it as it is.
-func (d Detail) MarshalJSON() ([]byte, error) { return []byte(d), nil }
-
-// UnmarshalJSON keeps it as it is.
-func (d *Detail) UnmarshalJSON(text []byte) error {
-	*d = Detail(text)
-	return nil
-}
-
-// detailOf turns a long value into a string with its beginning.
-func detailOf(value any) Detail {
-	text, _ := json.Marshal(value) // What cannot be encoded is left out.
-	if len(text) > maxDetailBytes {
-		text, _ = json.Marshal(problem.Shorten(string(text), maxDetailBytes))
-	}
-	return Detail(text)
-}
+// Shorten makes a name that no file need have fit for a line.
+func Shorten(name string) string { return strings.Clone(problem.Shorten(name, maxNameBytes)) }
 
 // LineOf begins the line about a request. The key is nil unless its sender has proved to have it.
 // It takes nothing from the URL, which may have a secret.
@@ -76,7 +60,7 @@ func LineOf(r *http.Request, key *keyring.Key, api, operation, name string) Line
 	address, _, _ := net.SplitHostPort(r.RemoteAddr)
 	forwarded := strings.Join(r.Header["X-Forwarded-For"], ", ")
 	line := Line{
-		Address: address, API: api, Operation: operation, Name: strings.Clone(problem.Shorten(name, maxNameBytes)),
+		Address: address, API: api, Operation: operation, Name: Shorten(name),
 		ForwardedFor: strings.Clone(forwarded[max(len(forwarded)-maxHeaderBytes, 0):]), // The nearest proxy's word comes last.
 	}
 	if key != nil {
@@ -88,6 +72,9 @@ func LineOf(r *http.Request, key *keyring.Key, api, operation, name string) Line
 // encode returns a line without its closing brace, in whose place the seal goes.
 func (c *Config) encode(line Line) []byte {
 	line.Gateway, line.KeyName = c.Gateway, c.Meta.Roster().NameOfKey(line.Key)
+	for _, given := range []*string{&line.Name, &line.Destination, &line.Source, &line.ForwardedFor, (*string)(&line.Detail)} {
+		*given = c.Keys.WithoutSecrets(*given) // A URL that was mangled, or sent to the wrong port, makes a name with its secret.
+	}
 	var text bytes.Buffer
 	encoder := json.NewEncoder(&text)
 	encoder.SetEscapeHTML(false) // Or a search would not find a name with an ampersand.
@@ -117,7 +104,7 @@ func (t *Trail) Verify(ctx context.Context, name string) (Verdict, error) {
 	}
 	defer reader.Close()
 	v := &verifier{Config: t.Config, name: name}
-	if _, err = reader.WriteTo(v); v.end > v.start {
+	if _, err = reader.WriteTo(t.Files.Computing(ctx, v)); v.end > v.start {
 		v.endLine()
 	}
 	return v.Verdict, err
@@ -147,7 +134,7 @@ func (v *verifier) Write(data []byte) (int, error) {
 func (v *verifier) endLine() {
 	v.Lines++
 	cut := max(len(v.line)-sealBytes, 0)
-	if subtle.ConstantTimeCompare(v.line[cut:], []byte(v.seal(v.name, v.start, v.line[:cut]))) == 0 {
+	if !bytes.HasPrefix(v.line[cut:], []byte(sealStart)) || subtle.ConstantTimeCompare(v.line[cut:], []byte(v.seal(v.name, v.start, v.line[:cut]))) == 0 {
 		if v.Unsealed++; v.Unsealed == 1 {
 			v.FirstUnsealed = v.Lines
 		}

@@ -5,16 +5,21 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
-	"fernhill.example/quarry/internal/metadata/keyring"
 )
 
 const (
-	// namesPerKey bounds the different refusals of a key that have lines of their own. Others share a line without a name.
-	namesPerKey = 64
+	// namesPerKey bounds the different refusals of a key, or of an address without one, that have lines of their own.
+	// Further ones keep their address and bucket, up to placesPerKey in all.
+	namesPerKey, placesPerKey = 64, 256
+	// Callers without a key keep their names while they have fewer tallies than namesOfStrangers together, and then their addresses.
+	namesOfStrangers, placesOfStrangers = 1024, 8192
 	// The first refusal of its kind is written at once. Repeats are counted for firstSum, and then for twice as long each time.
 	firstSum, longestSum = time.Second, time.Minute
 	// sumPace bounds how often refusals make a gateway ask the root group whether there is a trail.
@@ -31,17 +36,59 @@ type refusals struct {
 	// tallies go by their lines, without time and count.
 	tallies map[Line]*tally
 	perKey  map[share]int
+	// strangers counts the tallies without a key.
+	strangers int
 	// undecided are the lines that belong in the trail if the root group says that there is one.
 	undecided []Line
 }
 
 // share keeps a key's reads from taking the names of its refusals.
 type share struct {
-	key     string
-	refused bool
+	key, address string
+	refused      bool
 }
 
-func shareOf(line Line) share { return share{line.Key, IsRefusal(line.Status)} }
+func shareOf(line Line) share {
+	if line.Key == "" {
+		return share{address: line.Address, refused: IsRefusal(line.Status)}
+	}
+	return share{key: line.Key, refused: IsRefusal(line.Status)}
+}
+
+// flowKey has a share of the queue apart from the key's changes. All callers without a key have one.
+func (s share) flowKey() flow.Key { return flow.Key("the sums of " + s.key) }
+
+// charge counts a tally that comes or goes.
+func (r *refusals) charge(line Line, tallies int) {
+	if line.Key == "" {
+		r.strangers += tallies
+	}
+	if r.perKey[shareOf(line)] += tallies; r.perKey[shareOf(line)] == 0 {
+		delete(r.perKey, shareOf(line))
+	}
+}
+
+// fit returns the line that a refusal is counted under. It leaves out as little as the bounds allow.
+func (t *Trail) fit(line Line) Line {
+	r, strangers := &t.refusals, 0
+	if line.Key == "" {
+		strangers = r.strangers
+	}
+	held := r.perKey[shareOf(line)]
+	if r.tallies[line] != nil || held < namesPerKey && strangers < namesOfStrangers {
+		return line
+	}
+	cut := Line{Key: line.Key, Address: line.Address, API: line.API, Operation: line.Operation, Status: line.Status, Code: line.Code, NamesCut: true}
+	if bucket := entry.BucketOf(line.Name); t.Meta.Roster().HasBucket(bucket) {
+		cut.Name = strings.Clone(bucket)
+	}
+	if r.tallies[cut] == nil && (held >= placesPerKey || strangers >= placesOfStrangers) {
+		if cut.Name = ""; line.Key != "" || strangers >= placesOfStrangers {
+			cut.Address = ""
+		}
+	}
+	return cut
+}
 
 type tally struct {
 	// count is that since the last line, first when the first of those came, and bucket the trail's at that time, if one was known.
@@ -59,19 +106,16 @@ func IsRefusal(status int) bool {
 
 // Count adds a refusal or an admin's read to its sum. It never waits.
 func (t *Trail) Count(line Line, status int, code string) {
-	// A URL that was sent to the wrong port or path makes a name with its secret.
-	line.Name, line.Status, line.Code = keyring.WithoutSecrets(line.Name), status, code
+	line.Status, line.Code = status, code
 	r := &t.refusals
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.tallies[line] == nil && r.perKey[shareOf(line)] >= namesPerKey {
-		line = Line{Key: line.Key, API: line.API, Operation: line.Operation, Status: status, Code: code}
-	}
+	line = t.fit(line)
 	sum := r.tallies[line]
 	if sum == nil {
 		sum = new(tally)
 		r.tallies[line] = sum
-		r.perKey[shareOf(line)]++
+		r.charge(line, 1)
 		signal(r.wake)
 	}
 	if sum.count++; sum.count == 1 {
@@ -84,7 +128,7 @@ func (t *Trail) recordIfOn(line Line) {
 	r := &t.refusals
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if len(r.undecided) < mostUndecided {
+	if len(r.undecided) < 2*mostUndecided { // Sums take no more than half.
 		r.undecided = append(r.undecided, line)
 		signal(r.wake)
 	}
@@ -97,40 +141,57 @@ func (t *Trail) sumUp(ctx context.Context) {
 			task.Sleep(ctx, t.Runtime, sumPace)
 		}
 	}
-	t.writeSums(t.Runtime.Elapsed() + longestSum)
+	for _, sum := range t.takeSums(t.Runtime.Elapsed() + longestSum) {
+		t.writer.record(sum.bucket, sum.Line)
+	}
 }
 
-// writeSums writes those that are due, and reports whether there will be more to do.
+// writeSums writes those that are due, and reports whether there will be more to do. A sum that finds no room goes on counting.
 func (t *Trail) writeSums(now time.Duration) bool {
 	r := &t.refusals
+	for _, due := range t.takeSums(now) {
+		if t.writer.tryToAdd(shareOf(due.Line).flowKey(), t.writer.prepare(due.bucket, due.Line)) == nil {
+			r.mu.Lock()
+			due.tally.count, due.tally.first, due.tally.bucket = due.tally.count+due.Count, due.Time, due.bucket
+			r.mu.Unlock()
+		}
+	}
 	r.mu.Lock()
-	var due []addressed
+	defer r.mu.Unlock()
+	return len(r.tallies)+len(r.undecided) > 0
+}
+
+// dueSum is a line that has taken the count of its tally.
+type dueSum struct {
+	Line
+	bucket string
+	tally  *tally
+}
+
+// takeSums returns those that are due in a trail, the oldest first.
+func (t *Trail) takeSums(now time.Duration) (due []dueSum) {
+	r := &t.refusals
+	r.mu.Lock()
+	defer r.mu.Unlock()
 	bucket := t.cached().GetBucket()
 	for line, sum := range r.tallies {
 		ended := sum.bucket != "" && sum.bucket != bucket // Nothing trickles into a trail for long after that.
 		switch since := now - sum.writtenAt; {
 		case sum.count == 0 && since >= longestSum:
 			delete(r.tallies, line)
-			if r.perKey[shareOf(line)]--; r.perKey[shareOf(line)] == 0 {
-				delete(r.perKey, shareOf(line))
-			}
+			r.charge(line, -1)
 		case sum.count > 0 && (since >= sum.pause || ended) && (sum.bucket != "" || len(r.undecided) < mostUndecided):
 			line.Time, line.Count = sum.first, sum.count
 			sum.count, sum.writtenAt, sum.pause = 0, now, min(max(2*sum.pause, firstSum), longestSum)
 			if sum.bucket == "" {
 				r.undecided = append(r.undecided, line)
 			} else {
-				due = append(due, addressed{sum.bucket, line})
+				due = append(due, dueSum{line, sum.bucket, sum})
 			}
 		}
 	}
-	more := len(r.tallies)+len(r.undecided) > 0
-	r.mu.Unlock()
-	slices.SortFunc(due, func(a, b addressed) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Name, b.Name)) })
-	for _, a := range due {
-		t.writer.record(a.bucket, a.Line)
-	}
-	return more
+	slices.SortFunc(due, func(a, b dueSum) int { return cmp.Or(a.Time.Compare(b.Time), cmp.Compare(a.Name, b.Name)) })
+	return due
 }
 
 // decide writes the undecided lines or drops them, if the root group answers.

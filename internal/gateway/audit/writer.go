@@ -10,15 +10,17 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 const (
 	// batchBytes bounds one append.
 	batchBytes = 256 << 10
-	// While so many bytes wait, no further change begins. The lines of what has happened have more room.
-	beginningBytes, backlogBytes = 8 << 20, 32 << 20
+	// queuedBytes is about the memory of a waiting line beside its text.
+	queuedBytes = 256
 	// An append that takes longer than its patience is made again in another shard. The patience doubles each time.
 	firstPatience, longestPatience = 2 * time.Second, 16 * time.Second
 )
@@ -30,10 +32,11 @@ var errSlow = errors.New("an append got no answer in time")
 type writer struct {
 	*Config
 	wake chan struct{}
+	// room bounds the lines that wait, and those that a change under way will add.
+	room *flow.Limit
 
 	mu      sync.Mutex
 	waiting []*queued
-	bytes   int
 	// failure is that of the last append.
 	failure error
 
@@ -48,30 +51,46 @@ type queued struct {
 	text   []byte
 	// name and destination are those of a change that has yet to be made.
 	name, destination string
-	// durable is closed once the line is.
+	// makesRoom is set if that change may use the emergency space.
+	makesRoom bool
+	// claim is released, and durable is closed, once the line is durable.
+	claim   flow.Claim
 	durable chan struct{}
 }
 
-// add returns nil if so many bytes wait already.
-func (w *writer) add(bucket string, line Line, mostBytes int) (durable <-chan struct{}) {
+func (w *writer) prepare(bucket string, line Line) *queued {
 	q := &queued{bucket: bucket, text: w.encode(line), durable: make(chan struct{})}
 	if line.Status == Begun {
 		q.name, q.destination = line.Name, line.Destination
 	}
+	return q
+}
+
+func (q *queued) weight() int64 { return int64(len(q.text) + queuedBytes) }
+
+// add takes a line for which there is room.
+func (w *writer) add(q *queued) (durable <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if w.bytes >= mostBytes {
-		return nil
-	}
-	w.waiting, w.bytes = append(w.waiting, q), w.bytes+len(q.text)
+	w.waiting = append(w.waiting, q)
 	signal(w.wake)
 	return q.durable
 }
 
-// record is add for a line about what has happened. Without room it goes into the gateway's log.
+// tryToAdd returns nil if a key's share has no room for a line.
+func (w *writer) tryToAdd(key flow.Key, q *queued) (durable <-chan struct{}) {
+	var ok bool
+	if q.claim, ok = w.room.TryAcquire(key, q.weight()); !ok {
+		return nil
+	}
+	return w.add(q)
+}
+
+// record is for a line that cannot wait for room. Without any it goes into the gateway's log.
 func (w *writer) record(bucket string, line Line) (durable <-chan struct{}) {
-	if durable = w.add(bucket, line, backlogBytes); durable == nil {
-		w.logLost(w.encode(line))
+	q := w.prepare(bucket, line)
+	if durable = w.tryToAdd(flow.Operator, q); durable == nil {
+		w.logLost(q.text)
 	}
 	return durable
 }
@@ -157,7 +176,7 @@ func (w *writer) drop(batch []*queued) {
 	defer w.mu.Unlock()
 	w.waiting = slices.Delete(w.waiting, 0, len(batch))
 	for _, q := range batch {
-		w.bytes -= len(q.text)
+		q.claim.Release()
 	}
 }
 
@@ -182,7 +201,7 @@ func (w *writer) write(ctx context.Context, batch []*queued, patience time.Durat
 	}
 	name, size, outcome, done := w.name, w.size, make(chan error, 1), make(chan struct{})
 	w.Runtime.Go(func() {
-		outcome <- w.Files.AppendToTrail(context.WithoutCancel(ctx), name, size, lines)
+		outcome <- w.store(context.WithoutCancel(ctx), name, size, lines)
 		close(done)
 	})
 	err := errSlow
@@ -195,6 +214,21 @@ func (w *writer) write(ctx context.Context, batch []*queued, patience time.Durat
 		w.stem, w.avoided = "", entry.ShardOfName(name, w.Meta.Shards())
 	}
 	return err
+}
+
+// store goes on into the emergency space of a full cluster, as long as the line of a change that makes room is waiting.
+func (w *writer) store(ctx context.Context, name string, size int64, lines []byte) error {
+	err := w.Files.AppendToTrail(ctx, name, size, lines)
+	if !errors.Is(err, chunks.ErrNoSpace) {
+		return err
+	}
+	w.mu.Lock()
+	makesRoom := slices.ContainsFunc(w.waiting, func(q *queued) bool { return q.makesRoom })
+	w.mu.Unlock()
+	if !makesRoom {
+		return err
+	}
+	return w.Files.AppendToFullTrail(ctx, name, size, lines)
 }
 
 // newName cannot be foreseen, so nobody has made such a file while the trail was off. If it can, it leads to a shard that works.

@@ -17,6 +17,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -76,6 +77,8 @@ type Call struct {
 	KeepsNever bool
 	// Settings has those that are to change, or is nil.
 	Settings *entry.BucketSettings
+	// Sent, if set, is the request as its client has sent it. Unlike the rules that are made of it, no release changes that.
+	Sent []byte
 }
 
 func (c Call) subject() string { return "bucket " + c.Bucket }
@@ -134,7 +137,7 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	if len(call.Match) > 0 {
 		command.RefusalKey = binary.BigEndian.AppendUint64(slices.Clone(receipt.Key), xxhash.Sum64String(strings.Join(call.Match, ",")))
 	}
-	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
+	then, first, err := s.changeOnce(ctx, command, call.Sent)
 	for err == nil && first == nil && expected != roster.Expected_EXPECTED_PRESENT && then.LeftoversOf(call.Bucket) != nil {
 		if err = s.discardLeftovers(ctx, then.LeftoversOf(call.Bucket)); err == nil {
 			then, first, err = s.meta.ChangeRosterOnce(ctx, command)
@@ -170,6 +173,22 @@ func (s *Service) put(ctx context.Context, call Call, expected roster.Expected, 
 	default:
 		return errManyRules
 	}
+}
+
+// changeOnce proposes a command whose receipt has the fingerprint of its parsed form. From protocol.SentFingerprints on,
+// it leaves that of what was sent instead. A repeat may meet either, as the first attempt may be from the other side of the finish.
+func (s *Service) changeOnce(ctx context.Context, command *roster.Command, sent []byte) (*roster.Roster, *roster.Receipt, error) {
+	own, other := command.Receipt.Fingerprint, xxhash.Sum64(sent)
+	if sent != nil && s.meta.Roster().Allows(protocol.SentFingerprints) {
+		own, other = other, own
+	}
+	command.Receipt.Fingerprint = own
+	then, first, err := s.meta.ChangeRosterOnce(ctx, command)
+	if sent == nil || !errors.Is(err, meta.ErrKeyReused) {
+		return then, first, err
+	}
+	command.Receipt.Fingerprint = other
+	return s.meta.ChangeRosterOnce(ctx, command)
 }
 
 // Find returns files.ErrNoSuchBucket unless a bucket exists at this moment.

@@ -94,13 +94,22 @@ func (s *Service) AppendAll(ctx context.Context, all []Append) []Appended {
 	if s.groupByName(ctx, all, m); len(m.writes) > 0 {
 		s.committer.stage(m.writes[0].(*write).request, m.writes...)
 	}
-	var redirected []*orderedAppends
-	for _, group := range m.groups {
-		if group.takeReplies(); len(group.appends) > 0 {
-			redirected = append(redirected, group)
+	var undecided []*nameInBatch
+	for _, name := range m.names {
+		if name.refusal == nil {
+			name.takeResults()
+		}
+		if len(name.writes) > 0 {
+			undecided = append(undecided, name)
 		}
 	}
-	task.Each(s.rt, len(redirected), batchRedirects, func(i int) { s.committer.commitInOrder(ctx, redirected[i]) })
+	task.Each(s.rt, len(undecided), batchRedirects, func(i int) {
+		if name := undecided[i]; name.refusal != nil {
+			s.committer.fail(ctx, &name.group, name.refusal)
+		} else {
+			s.committer.drive(ctx, &name.group)
+		}
+	})
 	results := make([]Appended, len(all))
 	for i := range m.appends {
 		m.appends[i].body.releaseChunks()
@@ -110,22 +119,39 @@ func (s *Service) AppendAll(ctx context.Context, all []Append) []Appended {
 	return results
 }
 
+// batchedAppend is an append in a batch, with the memory for what its write points to.
+type batchedAppend struct {
+	write
+	ownRequest Request
+	// These serve only the first append to a name.
+	name   nameInBatch
+	target catalog.Target
+	alone  [1]*write
+}
+
+// nameInBatch is a batch's appends to one name.
+type nameInBatch struct {
+	group
+	// refusal is why the name cannot be written at all.
+	refusal error
+}
+
 // batchRoom is memory that serves one batch after another. A command is encoded before it is queued, so even one that was given up keeps none of this.
 type batchRoom struct {
 	appends []batchedAppend
-	byName  map[string]*orderedAppends
-	groups  []*orderedAppends
+	byName  map[string]*nameInBatch
+	names   []*nameInBatch
 	writes  []appends.Write
 }
 
-var batchRooms = sync.Pool{New: func() any { return &batchRoom{byName: map[string]*orderedAppends{}} }}
+var batchRooms = sync.Pool{New: func() any { return &batchRoom{byName: map[string]*nameInBatch{}} }}
 
 func (m *batchRoom) recycle() {
 	clear(m.appends)
 	clear(m.byName)
-	clear(m.groups)
+	clear(m.names)
 	clear(m.writes)
-	m.groups, m.writes = m.groups[:0], m.writes[:0]
+	m.names, m.writes = m.names[:0], m.writes[:0]
 	batchRooms.Put(m)
 }
 
@@ -133,7 +159,7 @@ func (m *batchRoom) recycle() {
 func (s *Service) groupByName(ctx context.Context, all []Append, m *batchRoom) {
 	m.appends = slices.Grow(m.appends[:0], len(all))[:len(all)]
 	attempt, sender, infos := s.rt.Random()>>1+1, keyring.From(ctx), make([]catalog.Info, len(all))
-	unreachable, buckets := make([]error, s.meta.Shards()+1), batchBuckets{router: s.router}
+	unreachable, buckets, ended := make([]error, s.meta.Shards()+1), batchBuckets{router: s.router}, sender.Check(ctx)
 	// With terms of their own, an append could be too late while the one behind it is not, and its repeat would land out of order.
 	keylessTerm, keyedTerm := s.meta.NewTerm(ctx, ""), s.meta.NewTerm(ctx, "any key")
 	for i, a := range all {
@@ -142,18 +168,16 @@ func (s *Service) groupByName(ctx context.Context, all []Append, m *batchRoom) {
 			continue
 		}
 		if group == nil {
-			b.target.Name, group = a.Name, &b.group
-			group.route, group.appends = s.newRoute(&b.target), b.alone[:0]
+			b.target.Name, group = a.Name, &b.name
+			b.route = s.newRoute(&b.target)
+			group.route, group.writes = &b.route, b.alone[:0]
 			shard := s.shardOf(group.route.target)
 			// An append that waited for a stopped shard would keep the whole batch's memory, and all its answers.
 			if unreachable[shard] = cmp.Or(unreachable[shard], s.meta.CheckUp(shard)); unreachable[shard] == nil {
 				unreachable[shard] = s.session.Ensure(ctx, shard)
 			}
-			group.refusal = cmp.Or(sender.Reach(a.Name), buckets.checkName(ctx, a.Name), unreachable[shard])
-			m.byName[a.Name], m.groups = group, append(m.groups, group)
-		}
-		if b.Err = group.refusal; b.Err != nil {
-			continue
+			group.refusal = cmp.Or(ended, sender.Reach(a.Name), buckets.checkName(ctx, a.Name), unreachable[shard])
+			m.byName[a.Name], m.names = group, append(m.names, group)
 		}
 		b.ownRequest = Request{
 			Verb: catalog.Verb_VERB_APPEND, Name: a.Name, IdempotencyKey: a.IdempotencyKey, Conditions: a.Conditions, Expiry: a.Expiry,
@@ -161,17 +185,21 @@ func (s *Service) groupByName(ctx context.Context, all []Append, m *batchRoom) {
 		}
 		if a.Restore != nil {
 			b.ownRequest, b.attributes = *a.Restore, a.Restore.Attributes
-			b.ownRequest.sender = sender
+			b.ownRequest.sender, b.ownRequest.Item = sender, i
 			_, _ = b.finalZeros.Write(a.Data)
 		}
-		b.router, b.request, b.info, b.region = s.router, &b.ownRequest, &infos[i], prefetch.Of(b)
+		b.router, b.request, b.row, b.region = s.router, &b.ownRequest, &infos[i], prefetch.Of(b)
+		if group.writes = append(group.writes, &b.write); group.refusal != nil {
+			continue
+		}
 		b.body.setSmall(a.Data)
 		if b.key, b.term = s.hashKey(b.request), keyedTerm; a.IdempotencyKey == "" {
 			b.term = keylessTerm
 		}
 		b.terms = s.termsOf(b.request)
 		b.identify()
-		m.writes = append(m.writes, group.add(b, attempt, i))
+		b.route, b.attempt = *group.route, attempt+uint64(i)<<32 // Each numbers its attempts apart, as two may have one key.
+		m.writes = append(m.writes, &b.write)
 	}
 }
 

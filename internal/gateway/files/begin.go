@@ -143,7 +143,6 @@ func (a *Begun) End() (*catalog.Info, error) {
 	}
 	result, err := w.take(w.reply)
 	if err != nil || w.uncertain || result.Outcome != catalog.Outcome_OUTCOME_DONE || result.Transaction != nil || result.Editing != 0 {
-		w.replied = true
 		return nil, ErrRetry
 	}
 	w.close(a.ctx, nil)
@@ -156,8 +155,7 @@ func (a *Begun) Retry() (_ *catalog.Info, err error) {
 		return a.service.Serve(a.ctx, &a.Request)
 	}
 	defer func() { a.write.close(a.ctx, err) }()
-	info, err := a.service.committer.commit(a.ctx, &a.write)
-	return info, a.write.explain(err)
+	return a.service.committer.commit(a.ctx, &a.write)
 }
 
 // Sheds refuses a small write of this length during an overload, so that an API need spend nothing on it.

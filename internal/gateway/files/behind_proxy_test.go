@@ -148,7 +148,8 @@ func TestLostRacesDoNotMakeADistantWriterLate(t *testing.T) {
 	})
 }
 
-func TestRenamesThatGiveWayToEachOtherDoNotBecomeLate(t *testing.T) {
+// The one that gives way pauses for seconds, in which a proxy's client may have left. Only its repeat shows that it is still wanted.
+func TestOfRenamesThatGiveWayToEachOtherOneNeedsARepeatAtMost(t *testing.T) {
 	rig.Play(t, rig.Shape{Shards: 4}, func(c *rig.Cluster) {
 		names := []string{c.NameIn(1), c.NameIn(2)}
 		putText(c, names[0], "one")
@@ -157,8 +158,16 @@ func TestRenamesThatGiveWayToEachOtherDoNotBecomeLate(t *testing.T) {
 		defer appendMeanwhile(c, names[0])()
 		defer appendMeanwhile(c, names[1])()
 		c.CommitDelay = 600 * time.Millisecond
+		repeats := 0
 		task.Each(c.Runtime, 2, 2, func(i int) {
-			c.Must(changeIn(c.BehindAProxy(), c, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: names[i], Destination: names[1-i]}))
+			rename := func() error {
+				return changeIn(c.BehindAProxy(), c, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: names[i], Destination: names[1-i]})
+			}
+			if err := rename(); err != nil {
+				repeats++
+				c.Check(errors.Is(err, meta.ErrSuperseded) && repeats == 1, "refusal %d: %v", repeats, err)
+				c.Must(rename())
+			}
 		})
 		c.CommitDelay = 0
 	})

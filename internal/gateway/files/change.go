@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -65,6 +66,8 @@ type Request struct {
 	Past *entry.Past
 	// Times are those of all the bytes of a file that is restored.
 	Times timeindex.Index
+	// Item tells it from the other changes of a request that has many.
+	Item int
 
 	// ingest is set for an append of log records.
 	ingest *Ingest
@@ -81,7 +84,9 @@ type Request struct {
 // Change carries a request out, atomically and durably, and describes the
 // version that it made.
 func (s *Service) Change(ctx context.Context, request *Request) (*catalog.Info, error) {
-	if err := s.check(ctx, request); err != nil {
+	if err := s.check(ctx, request); errors.Is(err, ErrNoSuchBucket) {
+		return nil, s.committer.refuse(ctx, request, err)
+	} else if err != nil {
 		return nil, err
 	}
 	return s.changeAsAllowed(ctx, request)
@@ -120,9 +125,6 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 		if err := w.verify(); err != nil {
 			return nil, err
 		}
-		if err := request.sender.Check(ctx); err != nil {
-			return nil, err // A body can be kept open for longer than a revocation may take.
-		}
 		w.route = s.newRoute(w.route.target) // A long body's time is not the commit's.
 	}
 	w.identify()
@@ -133,7 +135,7 @@ func (s *Service) change(ctx context.Context, request *Request) (_ *catalog.Info
 	}
 	info, err := s.committer.commit(ctx, w)
 	request.yielded = w.term.Yields()
-	return info, w.explain(err)
+	return info, err
 }
 
 // shed refuses a small write during an overload, before anything has been spent on it.

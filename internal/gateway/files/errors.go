@@ -99,6 +99,8 @@ func refusal(result *catalog.Result) error {
 		return fmt.Errorf("%w: only the root group can tell what the newest rules mean for the file", meta.ErrUnavailable)
 	case catalog.Outcome_OUTCOME_TOO_LATE:
 		return meta.ErrTooLate
+	case catalog.Outcome_OUTCOME_SUPERSEDED:
+		return meta.ErrSuperseded
 	default:
 		return fmt.Errorf("a shard answered %v", result.Outcome)
 	}

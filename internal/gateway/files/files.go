@@ -21,6 +21,7 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/appends"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -55,6 +56,10 @@ type Service struct {
 	buffers rpc.BufferPool
 	// These limit AppendBatch, WithRecords, Decode, Follow and Layout.
 	batchMemory, ingestMemory, decodingMemory, follows, layouts *flow.Limit
+	// computing is the cores of Computing.
+	computing *flow.Limit
+	// emergencySlab takes the audit trail while the cluster is full.
+	emergencySlab *chunks.SlabWriter
 	// smallWrites is the stager's admission.
 	smallWrites *flow.Shedder
 }
@@ -69,6 +74,7 @@ func NewService(rt task.Runtime, metadata *meta.Client, session *lease.Session, 
 	s.committer = &committer{router: ro, fetcher: s.fetcher}
 	s.watcher = &watcher{router: ro, fetcher: s.fetcher, feeds: map[feedID]*feed{}}
 	s.lister = &lister{router: ro, finder: s.finder}
+	s.emergencySlab = data.NewSlabWriter(catalog.SlabKind_SLAB_KIND_STAGING, 0)
 	s.setLimits(memory)
 	s.committer.stager = appends.NewStager(rt, metadata, data, s.smallWrites, throttle.noteWrites)
 	return s, removeScratchFiles(scratch)

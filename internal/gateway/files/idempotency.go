@@ -52,10 +52,10 @@ func (w *write) identify() {
 
 // hashKey ties an idempotency key to its sender and to all that a URL says. A request
 // without one gets a random key, which makes the gateway's own retries safe.
-func (s *Service) hashKey(request *Request) (key [catalog.KeyBytes]byte) {
+func (ro *router) hashKey(request *Request) (key [catalog.KeyBytes]byte) {
 	if request.IdempotencyKey == "" {
-		binary.LittleEndian.PutUint64(key[:], s.rt.Random())
-		binary.LittleEndian.PutUint64(key[8:], s.rt.Random())
+		binary.LittleEndian.PutUint64(key[:], ro.rt.Random())
+		binary.LittleEndian.PutUint64(key[8:], ro.rt.Random())
 		return key
 	}
 	verb, tier := cmp.Or(request.VerbOfURL, request.Verb), entry.Tier_TIER_HOT

@@ -30,6 +30,8 @@ var (
 // Ingest is the settings by which a request's log records are given to files.
 type Ingest struct {
 	Settings *entry.BucketSettings
+	// Trail is nil while the cluster keeps no audit trail.
+	Trail *entry.AuditTrail
 	// next is the revision after theirs. It is zero if they need no check.
 	next uint64
 	// gate, if set, holds back the commits of appends.
@@ -55,7 +57,7 @@ func (s *Service) CachedIngest(ctx context.Context, bucket string) (*Ingest, err
 }
 
 func ingestBy(r *roster.Roster, bucket string) *Ingest {
-	return &Ingest{Settings: r.RuleSet.SettingsOf(bucket)}
+	return &Ingest{Settings: r.RuleSet.SettingsOf(bucket), Trail: r.RuleSet.GetAudit()}
 }
 
 // CurrentIngest asks the root group for a bucket's settings.
@@ -112,7 +114,7 @@ func (s *Service) FirstRouting(ctx context.Context, by *Ingest, bucket, request 
 		gate.open.Store(err == nil && first == routing)
 		return first, err
 	})
-	store(&Ingest{Settings: by.Settings, gate: gate}) // The note has the settings checked.
+	store(&Ingest{Settings: by.Settings, Trail: by.Trail, gate: gate}) // The note has the settings checked.
 	return gate.first.Result()
 }
 

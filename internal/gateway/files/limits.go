@@ -57,6 +57,7 @@ func (s *Service) setLimits(memory budget.Memory) {
 	s.lister.listings = limit(32, turnWait)
 	s.finder.scans = limit(scanCapacity, turnWait)
 	s.layouts = limit(4, turnWait)
+	s.computing = limit(computingCores, turnWait)
 }
 
 // Limits visits the limits by name, for metrics. Those of the shards share a name.
@@ -66,7 +67,7 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 		"upload_memory": s.receiver.streamMemory, "read_ahead_memory": s.fetcher.readAheadMemory, "temporary_files": s.scratch.openFiles,
 		"decoding_memory": s.decodingMemory, "small_writes": s.smallWrites.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
 		"listings": s.lister.listings, "long_layouts": s.finder.scans, "layout_requests": s.layouts, "stranded_writes": s.committer.stranded,
-		"ingest_memory": s.ingestMemory, "follow_memory": s.watcher.memory, "short_fetches": s.fetcher.shortFetches,
+		"ingest_memory": s.ingestMemory, "follow_memory": s.watcher.memory, "short_fetches": s.fetcher.shortFetches, "checksum_cores": s.computing,
 	} {
 		visit(name, limit)
 	}

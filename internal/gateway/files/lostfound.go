@@ -139,7 +139,7 @@ func (s *Service) linkStandIn(ctx context.Context, link *catalog.Target) error {
 	w := write{router: s.router, request: request, route: s.newRoute(link), key: s.hashKey(request), term: s.meta.NewTerm(ctx, "")}
 	w.route.lost = link.Pointer
 	_, err := s.committer.commit(ctx, &w)
-	return w.explain(err)
+	return err
 }
 
 // standInName leaves out a key that would be too long.

@@ -26,7 +26,9 @@ func (s *Service) RenameTo(ctx context.Context, r *Request) (*catalog.Info, erro
 	if r.IdempotencyKey == "" {
 		return s.Change(ctx, r)
 	}
-	if err := s.check(ctx, r); err != nil {
+	if err := s.check(ctx, r); errors.Is(err, ErrNoSuchBucket) {
+		return nil, s.committer.refuse(ctx, r, err)
+	} else if err != nil {
 		return nil, err
 	}
 	var info *catalog.Info

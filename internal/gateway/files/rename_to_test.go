@@ -101,6 +101,8 @@ func TestARefusalFreesNoTokenWhileADuplicateIsUnderWay(t *testing.T) {
 			}
 			return nil
 		}
+		err := renameWithToken(c, "default/a")
+		c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, "default/d") == "", "after its duplicate's refusal it got %v", err)
 		c.Must(renameWithToken(c, "default/a"))
 	})
 }

@@ -57,7 +57,7 @@ func (r *renewal) renew() {
 	if term.Over(entry.ShardOfName(r.name, r.meta.Shards())) {
 		return
 	}
-	receipt, err := r.recall(context.Background(), r.name, r.key, r.refusalKey, &term)
+	receipt, err := r.recall(context.Background(), &catalog.Recall{Key: r.key, RefusalKey: r.refusalKey, Name: r.name}, &term)
 
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -74,21 +74,15 @@ func (r *renewal) renew() {
 }
 
 // recall looks for a key's receipt in a name's shard, and in those that the name leads or has lately led to.
-func (ro *router) recall(ctx context.Context, name string, key, refusalKey []byte, term *meta.Term) (*catalog.Receipt, error) {
-	if key == nil {
+func (ro *router) recall(ctx context.Context, asked *catalog.Recall, term *meta.Term) (*catalog.Receipt, error) {
+	if asked.Key == nil {
 		return nil, nil
 	}
-	shards := []uint32{entry.ShardOfName(name, ro.meta.Shards())}
+	shards := []uint32{entry.ShardOfName(asked.Name, ro.meta.Shards())}
 	for i := 0; i < len(shards); i++ {
-		recall := &catalog.Recall{Key: key, RefusalKey: refusalKey, Name: name, Deadline: term.Times(shards[i]).Deadline}
-		result, err := ro.meta.Do(ctx, shards[i], &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
-		switch {
-		case err != nil:
-			return nil, err
-		case result.Outcome != catalog.Outcome_OUTCOME_DONE:
-			return nil, refusal(result)
-		case result.Receipt != nil:
-			return result.Receipt, nil
+		result, err := ro.recallIn(ctx, shards[i], asked, term)
+		if err != nil || result.Receipt != nil {
+			return result.GetReceipt(), err
 		}
 		if pointer := result.Binding.GetPointer(); pointer != nil && !slices.Contains(shards, entry.ShardOf(pointer.File)) {
 			shards = append(shards, entry.ShardOf(pointer.File))
@@ -100,4 +94,27 @@ func (ro *router) recall(ctx context.Context, name string, key, refusalKey []byt
 		}
 	}
 	return nil, nil
+}
+
+// recallIn gives a Recall the times of a term, and commits it in one shard.
+func (ro *router) recallIn(ctx context.Context, shard uint32, asked *catalog.Recall, term *meta.Term) (*catalog.Result, error) {
+	for {
+		recall, times := asked.CloneVT(), term.Times(shard)
+		if recall.Deadline = times.Deadline; recall.Attempt != nil {
+			a := recall.Attempt
+			a.BeganAt, a.AwaitedAt, a.HeardAt, a.Age, a.Timing = times.BeganAt, times.AwaitedAt, times.HeardAt, times.Age, times.Timing
+		}
+		result, err := ro.meta.Do(ctx, shard, &catalog.Command{Kind: &catalog.Command_Recall{Recall: recall}})
+		switch {
+		case err != nil:
+			return nil, err
+		case result.Outcome == catalog.Outcome_OUTCOME_DONE:
+			return result, nil
+		case !meta.IsLate(result.Outcome):
+			return nil, refusal(result)
+		}
+		if err := term.Reconsider(ctx, result); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -58,14 +58,6 @@ func (ro *router) shardOf(target *catalog.Target) uint32 {
 	return entry.ShardOfName(target.Name, ro.meta.Shards())
 }
 
-// pause sleeps in short steps, as a request that gives way to another has not stalled.
-func (ro *router) pause(ctx context.Context, length time.Duration) {
-	const step = sender.LongestStep / 2
-	for ; length > 0 && task.Sleep(ctx, ro.rt, min(length, step)); length -= step {
-		sender.From(ctx).Progress()
-	}
-}
-
 // redirect prepares a route for the next attempt, as a shard's result asks. If the result
 // is no redirect, it returns it as an error.
 func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result) error {
@@ -83,7 +75,7 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 		}
 		next.Retired, next.Writes = r.target.Pointer.Generation, result.Writes
 	case catalog.Outcome_OUTCOME_BLOCKED:
-		ro.pause(ctx, r.backoff.Next(ro.rt))
+		r.backoff.Sleep(ctx, ro.rt)
 		if err := ro.meta.Unblock(ctx, result.Blocker); err != nil {
 			return err
 		}
@@ -112,16 +104,4 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 	}
 	r.target = ro.stampVersions(next)
 	return nil
-}
-
-func isRedirect(outcome catalog.Outcome) bool {
-	switch outcome {
-	case catalog.Outcome_OUTCOME_ELSEWHERE, catalog.Outcome_OUTCOME_RETIRED, catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS,
-		catalog.Outcome_OUTCOME_BLOCKED, catalog.Outcome_OUTCOME_ABORTED, catalog.Outcome_OUTCOME_FENCED, catalog.Outcome_OUTCOME_NO_LEASE,
-		catalog.Outcome_OUTCOME_STALE_ROSTER, catalog.Outcome_OUTCOME_STALE_RULES, catalog.Outcome_OUTCOME_BUSY,
-		catalog.Outcome_OUTCOME_EDIT_PENDING, catalog.Outcome_OUTCOME_RULES_UNCONFIRMED, catalog.Outcome_OUTCOME_UNAUDITED:
-		return true
-	default:
-		return false
-	}
 }

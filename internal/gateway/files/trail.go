@@ -8,6 +8,7 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
+	"fernhill.example/quarry/internal/storage/chunks"
 )
 
 // A shard says which changes need a line in the audit trail, as catalog/trail.go lays out. Package audit writes the lines.
@@ -18,9 +19,18 @@ var (
 )
 
 // An Announcer returns once a trail has a durable line about a change that a request is about to make.
-// The destination is empty unless the file gets another name.
 type Announcer interface {
-	Announce(ctx context.Context, trail *entry.AuditTrail, name, destination string) error
+	Announce(ctx context.Context, trail *entry.AuditTrail, change Announcement) error
+}
+
+// Announcement is one change that needs a line.
+type Announcement struct {
+	// Item is its Request's.
+	Item int
+	// Destination is empty unless the file gets another name.
+	Name, Destination string
+	// MakesRoom lets its lines into the emergency space of a full cluster. No key but an admin's can repeat such a change at will.
+	MakesRoom bool
 }
 
 type announcerKey struct{}
@@ -39,26 +49,29 @@ func (w *write) announce(ctx context.Context, asked *catalog.Result) error {
 	if !ok {
 		return errNoAnnouncer
 	}
-	name, destination := w.request.Name, w.request.Destination
-	if w.request.assembly != nil {
-		name, destination = destination, ""
-	} else if w.request.pointer != nil {
-		name = asked.AuditedName
+	r := w.request
+	change := Announcement{Item: r.Item, Name: r.Name, Destination: r.Destination}
+	if r.assembly != nil {
+		change.Name, change.Destination = r.Destination, ""
+	} else if r.pointer != nil {
+		change.Name = asked.AuditedName
 	}
-	err := announcer.Announce(ctx, asked.Audit, name, destination)
+	shortens := r.Verb == catalog.Verb_VERB_TRUNCATE || r.Verb == catalog.Verb_VERB_SET_EXPIRY
+	change.MakesRoom = r.Verb == catalog.Verb_VERB_DELETE || shortens && r.sender.MayPurge()
+	err := announcer.Announce(ctx, asked.Audit, change)
 	if err == nil {
 		w.auditedSince = asked.Audit.Since
 	}
 	return err
 }
 
-func (group *orderedAppends) announce(ctx context.Context) error {
-	for _, a := range group.appends {
-		if err := a.announce(ctx, group.redirect); err != nil {
+func (c *committer) announce(ctx context.Context, g *group) error {
+	for _, w := range g.writes {
+		if err := w.announce(ctx, g.redirect); err != nil {
 			return err
 		}
 	}
-	return nil
+	return c.follow(ctx, g)
 }
 
 // mayTouchTrail lets an admin end the trail's files, move them between tiers, and restore them.
@@ -77,4 +90,20 @@ func (w *write) mayTouchTrail() bool {
 func (s *Service) AppendToTrail(ctx context.Context, name string, size int64, lines []byte) error {
 	one := Append{Name: name, Conditions: &catalog.Conditions{Size: &size}, Data: lines, Decoded: true, Ingest: &Ingest{ofTrail: true}}
 	return s.AppendAll(ctx, []Append{one})[0].Err
+}
+
+// AppendToFullTrail is AppendToTrail by way of the stores' emergency space.
+func (s *Service) AppendToFullTrail(ctx context.Context, name string, size int64, lines []byte) (err error) {
+	request := &Request{Verb: catalog.Verb_VERB_APPEND, Name: name, Conditions: &catalog.Conditions{Size: &size}, Decoded: true, ingest: &Ingest{ofTrail: true}}
+	w := new(write)
+	s.open(ctx, w, request, &catalog.Target{Name: name})
+	defer func() { w.close(ctx, err) }()
+	if err := s.session.Ensure(ctx, s.shardOf(w.route.target)); err != nil {
+		return err
+	}
+	w.body.beginning = entry.BeginningOf(lines)
+	if w.body.written, err = s.emergencySlab.WriteAtPace(ctx, [][]byte{lines}, chunks.Freeing); err == nil {
+		_, err = s.committer.commit(ctx, w)
+	}
+	return err
 }

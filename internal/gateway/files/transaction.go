@@ -2,8 +2,10 @@ package files
 
 import (
 	"context"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
@@ -59,6 +61,8 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 		case frozen.GetOutcome() == catalog.Outcome_OUTCOME_CONDITION_FAILED:
 			decide.Replaced, decide.MayReplace, replaced = held.Pointer, false, frozen.Info
 			decide.Unmet = freeze.Conditions.GetLabels() != 0
+		case frozen.GetOutcome() == catalog.Outcome_OUTCOME_RETAINED:
+			return nil, c.refuse(ctx, w.request, refusal(frozen))
 		case err != nil || frozen.Outcome != catalog.Outcome_OUTCOME_RETIRED && !w.goesOn(ctx, frozen):
 			return frozen, err
 		case frozen.Info != nil:
@@ -105,15 +109,34 @@ func (w *write) goesOn(ctx context.Context, step *catalog.Result) bool {
 // decide repeats a superseded decision at once, so that its barrier stands for one round trip only.
 func (c *committer) decide(ctx context.Context, w *write, wanted *catalog.Decide) (*catalog.Result, error) {
 	for shard := entry.ShardOf(wanted.Transaction); ; {
+		if err := w.request.sender.Check(ctx); err != nil {
+			return nil, err
+		}
 		decide, times := wanted.CloneVT(), w.term.Times(shard)
 		decide.HeardAt, decide.Age, decide.Timing = times.HeardAt, times.Age, times.Timing
 		decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
-		result, err := c.send(ctx, w, shard, &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}})
+		result, err := w.take(appends.ShareOf(c.meta.Commit(ctx, shard, &catalog.Command{Kind: &catalog.Command_Decide{Decide: decide}}), 0))
 		if result.GetOutcome() != catalog.Outcome_OUTCOME_SUPERSEDED {
 			return result, err
 		}
 		if err := w.term.Reconsider(ctx, result); err != nil {
 			return nil, err
 		}
+	}
+}
+
+// giveWay sets the pause after a transaction that took so long. Of two that have blocked each other, the one
+// with the lower id tries again at once. The other pauses for an attempt's length, or they would meet again.
+// The pauses of either still grow, as the blocker may have stalled, or be one of many.
+// Only a frozen file can make two block each other. After any other loss, a long pause would just let newer requests ahead.
+func (w *write) giveWay(id uint64, blocker *catalog.Blocker, took time.Duration) {
+	if blocker == nil || id < blocker.Transaction {
+		return
+	}
+	if blocker.Pointer != nil {
+		w.route.backoff.First, w.route.backoff.Longest = took, max(took, longestPause)
+	}
+	if !w.gaveWay { // Its lost attempt and the other's turn must not use up its time.
+		w.gaveWay, w.route.deadline = true, w.route.deadline+min(2*took, retryTimeout)
 	}
 }

@@ -69,7 +69,8 @@ func (h *handler) Begin(w http.ResponseWriter, r *http.Request, ready func()) ht
 	if token, given := a.token(); given {
 		a.caller = h.Keys.KnownToken(token)
 	}
-	if a.caller != nil && h.Files.Sheds(a.caller, r.ContentLength) {
+	// A forbidden append gets its 403, and so its line in the audit trail, also during an overload.
+	if a.caller != nil && a.caller.Allow(keyring.Append, r.URL.Path[len(filesPath):]) == nil && h.Files.Sheds(a.caller, r.ContentLength) {
 		a.refusal = files.ErrOverloaded
 	} else if a.caller != nil {
 		a.keyed, a.ctx = keyring.Context{Context: a.ctx, Key: a.caller}, &a.keyed

@@ -51,7 +51,7 @@ func (x *exchange) auditLine(operation, name string) audit.Line {
 // finishAudit takes the status and the error of any request.
 func (x *exchange) finishAudit(operation string, status int, err error) {
 	counted := audit.IsRefusal(status) || auditKinds[operation] == audit.AdminRead
-	if x.audit == nil && !counted || operation == "preflight" {
+	if x.audit == nil && !counted {
 		return
 	}
 	code := ""
@@ -63,16 +63,27 @@ func (x *exchange) finishAudit(operation string, status int, err error) {
 		status = http.StatusNoContent
 	}
 	if !x.audit.Finish(x.ctx, status, code) && counted {
-		_, name := routesOf(x.r.URL.Path)
-		x.Trail.Count(x.auditLine(cmp.Or(operation, audit.Authenticate), name), status, code)
+		x.Trail.Count(x.countedLine(cmp.Or(operation, audit.Authenticate)), status, code)
 	}
 }
 
+// countedLine has all the names that a request gives, although it may have been refused before its query was read.
+func (x *exchange) countedLine(operation string) audit.Line {
+	_, name := routesOf(x.r.URL.Path)
+	query := x.r.URL.Query()
+	if prefix := query.Get("prefix"); prefix != "" {
+		name = entry.BucketOf(name) + "/" + prefix
+	}
+	line := x.auditLine(operation, name)
+	line.Destination = audit.Shorten(cmp.Or(query.Get("link"), query.Get("rename"), query.Get("import-link"), query.Get("import-rename")))
+	return line
+}
+
 // settleAudit is finishAudit for one file of a batch.
-func (x *exchange) settleAudit(operation, name string, err error) {
+func (x *exchange) settleAudit(operation string, item int, name string, err error) {
 	if err == nil {
-		x.audit.Settle(name, http.StatusOK, "")
-	} else if p := problemOf(err); !x.audit.Settle(name, p.Status, p.Code) && audit.IsRefusal(p.Status) {
+		x.audit.Settle(item, http.StatusOK, "")
+	} else if p := problemOf(err); !x.audit.Settle(item, p.Status, p.Code) && audit.IsRefusal(p.Status) {
 		x.Trail.Count(x.auditLine(operation, name), p.Status, p.Code)
 	}
 }
@@ -84,7 +95,7 @@ func describeExpiry(expiry *entry.Expiry) map[string]any {
 	case expiry.At != 0:
 		return map[string]any{"expires": formatTime(expiry.At)}
 	}
-	return map[string]any{"ttl_seconds": time.Duration(expiry.Ttl).Seconds()}
+	return map[string]any{"ttl_seconds": time.Duration(expiry.Ttl).Seconds(), "ttl_anchor": anchorNames[expiry.Anchor]}
 }
 
 func (x *exchange) answerNoContent() {

@@ -159,14 +159,15 @@ func (r *ruleJSON) UnmarshalJSON(text []byte) error {
 
 func (x *exchange) putBucket() error {
 	var settings bucketJSON
-	if err := x.readJSON(&settings, maxBucketBytes); err != nil {
+	text, err := x.readJSONText(&settings, maxBucketBytes)
+	if err != nil {
 		return err
 	}
 	x.audit.Describe(settings)
 	key, _ := x.header(keyHeader)
 	call := buckets.Call{Bucket: x.name, IdempotencyKey: key, Match: httpheader.ParseTags(x.fields["If-Match"])}
-	err := x.checkQuotaRight(&settings.settingsJSON)
-	if err != nil {
+	call.Sent = fmt.Appendf(canonicalJSON(text), "%q", call.Match)
+	if err := x.checkQuotaRight(&settings.settingsJSON); err != nil {
 		return err
 	}
 	if call.Settings, err = settings.changes(); err != nil {
@@ -187,6 +188,7 @@ func (x *exchange) putBucket() error {
 	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
 		return err
 	}
+	x.audit.DescribeRules(x.name, rules, call.Settings)
 	return x.Buckets.Put(x.ctx, call, rules)
 }
 

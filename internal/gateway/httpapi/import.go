@@ -175,7 +175,7 @@ func (x *exchange) importBatch() error {
 		if results[i], err = importResult(puts[i].Restore, put.Info, put.Err); err != nil {
 			results[i].Refusal = refusalOf(err)
 		}
-		x.settleAudit("import_batch", puts[i].Name, err)
+		x.settleAudit("import_batch", i, puts[i].Name, err)
 	}
 	return x.answerJSON(http.StatusOK, map[string][]client.Imported{"results": results})
 }

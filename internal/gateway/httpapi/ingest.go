@@ -100,7 +100,7 @@ func (x *exchange) ingest(protocol *ingest.Protocol) error {
 		}
 		for _, rejected := range report.Rejected {
 			if errors.Is(rejected.Reason, keyring.ErrForbidden) {
-				x.settleAudit("ingest", x.name, rejected.Reason)
+				x.settleAudit("ingest", 0, x.name, rejected.Reason)
 			}
 		}
 		x.Metrics.Ingested(report.Stored(), len(report.Rejected))

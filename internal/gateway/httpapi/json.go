@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"io"
@@ -39,18 +40,34 @@ func (b *chargedBody) Read(buffer []byte) (int, error) {
 
 // readJSON leaves the value as it is if there is no body.
 func (x *exchange) readJSON(value any, mostBytes int64) error {
+	_, err := x.readJSONText(value, mostBytes)
+	return err
+}
+
+// canonicalJSON is the same for all spellings of a value.
+func canonicalJSON(text []byte) []byte {
+	var value any
+	decoder := json.NewDecoder(bytes.NewReader(text))
+	decoder.UseNumber()
+	_ = decoder.Decode(&value)          // It has been read before, or is empty.
+	canonical, _ := json.Marshal(value) // So it can be written.
+	return canonical
+}
+
+// readJSONText is readJSON that also returns the body.
+func (x *exchange) readJSONText(value any, mostBytes int64) ([]byte, error) {
 	body := &chargedBody{request: x.r, from: http.MaxBytesReader(nil, x.r.Body, mostBytes)}
 	text, err := io.ReadAll(body)
 	if err != nil {
-		return cmp.Or(x.caller.Revocation(), body.refusal, invalid("the body cannot be read: %v", err))
+		return nil, cmp.Or(x.caller.Revocation(), body.refusal, invalid("the body cannot be read: %v", err))
 	}
 	if err := x.digests.Verify(); err != nil {
-		return err
+		return nil, err
 	}
 	if err := decodeStrictly(text, value); err != nil {
-		return invalid("the body cannot be read: %v", err)
+		return nil, invalid("the body cannot be read: %v", err)
 	}
-	return x.caller.Check(x.ctx) // A body can be kept open past a revocation.
+	return text, x.caller.Check(x.ctx) // A body can be kept open past a revocation.
 }
 
 func (x *exchange) answerJSON(status int, value any) error {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -20,6 +21,7 @@ var lastingRefusals = []error{files.ErrEncodedFile, files.ErrTooLarge, keyring.E
 // store appends the batch's pieces, in rounds that keep to the bounds of files.AppendAll, or have one long line.
 // It stops after a round that has failed, so that no piece overtakes an earlier one of its file.
 func (a *attempt) store(ctx context.Context, by *files.Ingest) error {
+	a.batch.avoidTrail(a.Bucket, by.Trail)
 	if a.batch.refusePublic(by.Settings) && by.MayBeStale() {
 		return files.ErrStaleSettings // No shard would check the settings for these records.
 	}
@@ -92,6 +94,19 @@ func nextRound(waiting []files.Append) (count int) {
 		}
 	}
 	return count
+}
+
+// avoidTrail percent-encodes the first letter of a key that its record's fields would lead into the folder of the audit trail.
+func (b *batch) avoidTrail(bucket string, trail *entry.AuditTrail) {
+	if trail.GetBucket() != bucket || strings.HasPrefix(b.template.parts[0].text, entry.AuditFolder) {
+		return
+	}
+	for _, f := range b.files {
+		if trail.Has(bucket + "/" + f.key) {
+			f.key = fmt.Sprintf("%%%02X%s", f.key[0], f.key[1:])
+			b.byKey[f.key] = f
+		}
+	}
 }
 
 var errPublicFile = errors.New("its fields would lead it under a public prefix")

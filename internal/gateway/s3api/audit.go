@@ -1,6 +1,7 @@
 package s3api
 
 import (
+	"cmp"
 	"net/http"
 
 	"fernhill.example/quarry/internal/gateway/audit"
@@ -40,7 +41,7 @@ func (x *exchange) auditLine(operation, key string) audit.Line {
 // finishAudit follows the answer to any request.
 func (x *exchange) finishAudit(operation string, err error) {
 	counted := audit.IsRefusal(x.status) || auditKinds[operation] == audit.AdminRead
-	if x.audit == nil && !counted || operation == "preflight" {
+	if x.audit == nil && !counted {
 		return
 	}
 	code := ""
@@ -48,15 +49,26 @@ func (x *exchange) finishAudit(operation string, err error) {
 		code = problemOf(err).Code
 	}
 	if !x.audit.Finish(x.ctx, x.status, code) && counted {
-		x.Trail.Count(x.auditLine(operation, x.key), x.status, code)
+		x.Trail.Count(x.refusedLine(operation), x.status, code)
 	}
 }
 
+// refusedLine has all the names that a request gives.
+func (x *exchange) refusedLine(operation string) audit.Line {
+	line := x.auditLine(operation, cmp.Or(x.key, x.query.Get("prefix")))
+	if source, err := x.renameSource(); err == nil && x.has("X-Amz-Rename-Source") {
+		line.Name, line.Destination = audit.Shorten(source), line.Name
+	} else if source, err := x.copySource(); err == nil {
+		line.Source = audit.Shorten(source)
+	}
+	return line
+}
+
 // settleAudit is finishAudit for one object of a DeleteObjects.
-func (x *exchange) settleAudit(key string, err error) {
-	if name := x.bucket + "/" + key; err == nil {
-		x.audit.Settle(name, http.StatusOK, "")
-	} else if p := problemOf(err); !x.audit.Settle(name, p.Status, p.Code) && audit.IsRefusal(p.Status) {
+func (x *exchange) settleAudit(item int, key string, err error) {
+	if err == nil {
+		x.audit.Settle(item, http.StatusOK, "")
+	} else if p := problemOf(err); !x.audit.Settle(item, p.Status, p.Code) && audit.IsRefusal(p.Status) {
 		x.Trail.Count(x.auditLine("delete_many", key), p.Status, p.Code)
 	}
 }

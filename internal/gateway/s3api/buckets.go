@@ -2,6 +2,7 @@ package s3api
 
 import (
 	"cmp"
+	"fmt"
 	"net/http"
 	"strings"
 
@@ -15,6 +16,7 @@ import (
 // its rules, so the method tells their ids apart.
 func (x *exchange) call() buckets.Call {
 	call := buckets.Call{Bucket: x.bucket}
+	call.Sent = fmt.Appendf(nil, "%q %q %q %x", x.query.Encode(), x.header(ownershipHeader), x.header(smallestColdHeader), x.documentHash)
 	if id := x.idempotencyKey(); id != "" {
 		call.IdempotencyKey = x.r.Method + " " + id
 	}
@@ -24,6 +26,7 @@ func (x *exchange) call() buckets.Call {
 func (x *exchange) changeSettings(change *entry.BucketSettings) error {
 	call := x.call()
 	call.Settings = change
+	x.audit.Describe(change)
 	return x.Buckets.ChangeSettings(x.ctx, call)
 }
 
@@ -44,6 +47,7 @@ func (x *exchange) createBucket() error {
 	var controls ownership
 	if controls.Rule.ObjectOwnership = x.header(ownershipHeader); controls != (ownership{}) { // Any but S3's has been refused.
 		call.Settings = &entry.BucketSettings{S3Documents: []*entry.Field{documentChange(buckets.OwnershipDocument, controls)}}
+		x.audit.Describe(call.Settings)
 	}
 	x.w.Header().Set("Location", "/"+x.bucket)
 	return x.Buckets.Create(x.ctx, call)

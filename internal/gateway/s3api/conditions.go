@@ -73,11 +73,14 @@ func (x *exchange) statedConditions() string {
 	return stated
 }
 
-// bindRefusal passes on the error of a copy that has not come to its commit. If that is a 412, the shard must know of it first.
+// bindRefusal passes on the error of a copy that has not come to its commit. If its cause may end, the shard must know of it first.
 // The part is zero unless the copy is one.
 func (x *exchange) bindRefusal(err error, part int64) error {
-	if !errors.Is(err, files.ErrConditionFailed) {
-		return err
+	switch request := *x.request(catalog.Verb_VERB_PUT); {
+	case errors.Is(err, files.ErrConditionFailed):
+		return cmp.Or(x.Files.Refuse(x.ctx, request, x.uploadID(), part), err)
+	case errors.Is(err, files.ErrNotFound), errors.Is(err, files.ErrNoSuchBucket):
+		return cmp.Or(x.Files.NoteRefusal(x.ctx, request, x.uploadID(), part), err)
 	}
-	return cmp.Or(x.Files.Refuse(x.ctx, *x.request(catalog.Verb_VERB_PUT), x.uploadID(), part), err)
+	return err
 }

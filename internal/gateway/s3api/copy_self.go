@@ -58,7 +58,7 @@ func (x *exchange) copyOntoItself(from *source, attributes *entry.Attributes, ta
 		}
 		request.Prepare = func() (*entry.Attributes, error) {
 			b := newBody(from, from.length, a)
-			if _, err := io.Copy(io.Discard, b); err != nil {
+			if _, err := io.CopyN(x.Files.Computing(x.ctx, b.checksum), from, from.length); err != nil {
 				return nil, err
 			}
 			return &entry.Attributes{Fields: fields, KeepsFields: keepsFields, Sums: b.attributes(nil).Sums, ObjectTags: attributes.GetObjectTags()}, nil

@@ -23,10 +23,10 @@ const (
 )
 
 // remove succeeds on a name that is free, unless an ETag was expected of it.
-func (x *exchange) remove(key string, conditions *catalog.Conditions) error {
+func (x *exchange) remove(item int, key string, conditions *catalog.Conditions) error {
 	request := x.request(catalog.Verb_VERB_DELETE)
 	request.Name, request.Conditions, request.MayBeMissing = x.bucket+"/"+key, conditions, conditions.Match == nil
-	request.SparesUnread = !namesAVersion(conditions)
+	request.SparesUnread, request.Item = !namesAVersion(conditions), item
 	_, err := x.Files.Change(x.ctx, request)
 	return err
 }
@@ -40,7 +40,7 @@ func (x *exchange) delete() error {
 		}
 		conditions.Size = &size
 	}
-	if err := x.remove(x.key, conditions); err != nil {
+	if err := x.remove(0, x.key, conditions); err != nil {
 		return err
 	}
 	x.answer(http.StatusNoContent)
@@ -83,9 +83,9 @@ func (x *exchange) deleteMany() error {
 	for i, object := range request.Object {
 		deletions.Go(func() error {
 			if errs[i] = cmp.Or(object.Unknown.refuse(), checkETag(object.ETag), checkVersion(object.VersionId)); errs[i] == nil {
-				errs[i] = x.remove(object.Key, &catalog.Conditions{Match: httpheader.ParseTags(object.ETag), Size: object.Size})
+				errs[i] = x.remove(i, object.Key, &catalog.Conditions{Match: httpheader.ParseTags(object.ETag), Size: object.Size})
 			}
-			x.settleAudit(object.Key, errs[i])
+			x.settleAudit(i, object.Key, errs[i])
 			return nil
 		})
 	}

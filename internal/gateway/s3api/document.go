@@ -9,6 +9,8 @@ import (
 	"reflect"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"fernhill.example/quarry/internal/gateway/httpheader"
 )
 
@@ -54,6 +56,7 @@ func (x *exchange) readDocument(value any) error {
 		return err
 	}
 	defer turn.Release()
+	x.documentHash = xxhash.Sum64(text)
 	if err := xml.Unmarshal(text, value); err != nil {
 		return malformedXML("the body cannot be read: %v", err)
 	}

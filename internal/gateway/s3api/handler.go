@@ -86,6 +86,8 @@ type exchange struct {
 	status int
 	// pauses is how many have passed in keepAlive.
 	pauses int
+	// documentHash is that of the body, once it has been read as a document.
+	documentHash uint64
 	// audit is nil unless the request may need lines in the audit trail.
 	audit *audit.Request
 }

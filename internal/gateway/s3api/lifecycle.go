@@ -249,6 +249,7 @@ func (x *exchange) setRules(rules []*entry.Rule, wording any, smallestCold strin
 		documentChange(buckets.LifecycleDocument, wording), {Name: buckets.SmallestColdDocument, Value: smallestCold},
 	}}
 	call.KeepsNever = true // A lifecycle has no way to say that.
+	x.audit.DescribeRules(x.bucket, rules, nil)
 	return x.Buckets.SetRules(x.ctx, call, rules)
 }
 

@@ -97,7 +97,7 @@ func (x *exchange) md5Of(info *catalog.Info) []byte {
 		return nil
 	}
 	sum := md5.New()
-	if _, err := reader.WriteTo(sum); err != nil {
+	if _, err := reader.WriteTo(x.Files.Computing(x.ctx, sum)); err != nil {
 		return nil
 	}
 	return sum.Sum(nil)

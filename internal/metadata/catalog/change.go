@@ -19,7 +19,7 @@ func (s *Shard) judge(c *Change) *Result {
 	if replayed := s.receipts.findAnswer(c.Key, c.refusalKey()).Answer(c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, countedFrom(c))); refused != nil {
+	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, countedFrom(c)), s.receipts.repeatRefused(c.Key, c)); refused != nil {
 		return refused
 	}
 	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {

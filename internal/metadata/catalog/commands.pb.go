@@ -2458,7 +2458,7 @@ func (x *Remember) GetRulesBelow() uint64 {
 	return 0
 }
 
-// Recall looks for the receipt of a change whose body is still arriving. It changes nothing.
+// Recall looks for the receipt of a change whose body is still arriving, or that its gateway refuses.
 type Recall struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -2466,7 +2466,9 @@ type Recall struct {
 	// As in a Change.
 	Deadline int64 `protobuf:"varint,3,opt,name=deadline,proto3" json:"deadline,omitempty"`
 	// As in a Replay.
-	RefusalKey    []byte `protobuf:"bytes,1110,opt,name=refusal_key,json=refusalKey,proto3" json:"refusal_key,omitempty"`
+	RefusalKey []byte `protobuf:"bytes,1110,opt,name=refusal_key,json=refusalKey,proto3" json:"refusal_key,omitempty"`
+	// If set, the answer is SUPERSEDED if a later attempt with the key was refused here. It needs protocol.RefusedRepeats.
+	Attempt       *Attempt `protobuf:"bytes,1200,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2529,6 +2531,99 @@ func (x *Recall) GetRefusalKey() []byte {
 	return nil
 }
 
+func (x *Recall) GetAttempt() *Attempt {
+	if x != nil {
+		return x.Attempt
+	}
+	return nil
+}
+
+// Attempt dates an attempt at a request, as the fields of a Change do.
+type Attempt struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	BeganAt   int64                  `protobuf:"varint,1200,opt,name=began_at,json=beganAt,proto3" json:"began_at,omitempty"`
+	AwaitedAt int64                  `protobuf:"varint,1201,opt,name=awaited_at,json=awaitedAt,proto3" json:"awaited_at,omitempty"`
+	HeardAt   int64                  `protobuf:"varint,1202,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
+	Age       int64                  `protobuf:"varint,1203,opt,name=age,proto3" json:"age,omitempty"`
+	Timing    *Timing                `protobuf:"bytes,1204,opt,name=timing,proto3" json:"timing,omitempty"`
+	// Its gateway is about to refuse it, and the shard is to remember that.
+	Refused       bool `protobuf:"varint,1205,opt,name=refused,proto3" json:"refused,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Attempt) Reset() {
+	*x = Attempt{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Attempt) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Attempt) ProtoMessage() {}
+
+func (x *Attempt) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
+func (*Attempt) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Attempt) GetBeganAt() int64 {
+	if x != nil {
+		return x.BeganAt
+	}
+	return 0
+}
+
+func (x *Attempt) GetAwaitedAt() int64 {
+	if x != nil {
+		return x.AwaitedAt
+	}
+	return 0
+}
+
+func (x *Attempt) GetHeardAt() int64 {
+	if x != nil {
+		return x.HeardAt
+	}
+	return 0
+}
+
+func (x *Attempt) GetAge() int64 {
+	if x != nil {
+		return x.Age
+	}
+	return 0
+}
+
+func (x *Attempt) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
+func (x *Attempt) GetRefused() bool {
+	if x != nil {
+		return x.Refused
+	}
+	return false
+}
+
 // NoteRead records an EarlierRead in a name's shard, or ends one. It gets CONDITION_FAILED if the name has too many.
 type NoteRead struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -2542,7 +2637,7 @@ type NoteRead struct {
 
 func (x *NoteRead) Reset() {
 	*x = NoteRead{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2554,7 +2649,7 @@ func (x *NoteRead) String() string {
 func (*NoteRead) ProtoMessage() {}
 
 func (x *NoteRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2662,7 @@ func (x *NoteRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteRead.ProtoReflect.Descriptor instead.
 func (*NoteRead) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NoteRead) GetName() string {
@@ -2608,7 +2703,7 @@ type SwitchRepack struct {
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2620,7 +2715,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2633,7 +2728,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -2711,7 +2806,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2723,7 +2818,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2736,7 +2831,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -2821,7 +2916,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2833,7 +2928,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2846,7 +2941,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -2986,7 +3081,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3093,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3106,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -3197,7 +3292,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3209,7 +3304,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3222,7 +3317,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -3304,7 +3399,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3316,7 +3411,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3329,7 +3424,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -3454,7 +3549,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3466,7 +3561,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3479,7 +3574,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -3508,7 +3603,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3520,7 +3615,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3533,7 +3628,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -3563,7 +3658,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3575,7 +3670,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3588,7 +3683,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -3633,7 +3728,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3645,7 +3740,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3658,7 +3753,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -3702,7 +3797,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3714,7 +3809,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3727,7 +3822,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Unbind) GetName() string {
@@ -3772,7 +3867,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3784,7 +3879,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3892,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -3891,7 +3986,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3903,7 +3998,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3916,7 +4011,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -4011,7 +4106,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4023,7 +4118,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4036,7 +4131,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -4077,7 +4172,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4089,7 +4184,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4102,7 +4197,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -4134,7 +4229,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4146,7 +4241,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4159,7 +4254,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -4203,7 +4298,7 @@ type DemandCheck struct {
 
 func (x *DemandCheck) Reset() {
 	*x = DemandCheck{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4215,7 +4310,7 @@ func (x *DemandCheck) String() string {
 func (*DemandCheck) ProtoMessage() {}
 
 func (x *DemandCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4228,7 +4323,7 @@ func (x *DemandCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
 func (*DemandCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *DemandCheck) GetWriter() uint64 {
@@ -4269,7 +4364,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4281,7 +4376,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4294,7 +4389,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -4347,7 +4442,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4359,7 +4454,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4372,7 +4467,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -4419,7 +4514,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4431,7 +4526,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4444,7 +4539,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -4464,7 +4559,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4476,7 +4571,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4489,7 +4584,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -4518,7 +4613,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4530,7 +4625,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4543,7 +4638,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -4580,7 +4675,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4592,7 +4687,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4605,7 +4700,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -4647,7 +4742,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4659,7 +4754,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4672,7 +4767,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -4700,7 +4795,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4712,7 +4807,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4725,7 +4820,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -4753,7 +4848,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4765,7 +4860,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4778,7 +4873,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Sweep) GetBudgetsFollowing() bool {
@@ -4799,7 +4894,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4811,7 +4906,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4824,7 +4919,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -4853,7 +4948,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4865,7 +4960,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4878,7 +4973,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -4914,7 +5009,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4926,7 +5021,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4939,7 +5034,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -5005,6 +5100,8 @@ type Result struct {
 	DemandedCheck uint64 `protobuf:"varint,160,opt,name=demanded_check,json=demandedCheck,proto3" json:"demanded_check,omitempty"`
 	// With SUPERSEDED: the put may get through if it yields (see Timing).
 	MayYield bool `protobuf:"varint,190,opt,name=may_yield,json=mayYield,proto3" json:"may_yield,omitempty"`
+	// With SUPERSEDED: the rival is a refused repeat of this request. With a Replay's NOT_FOUND: the key has such a refusal.
+	RepeatRefused bool `protobuf:"varint,1200,opt,name=repeat_refused,json=repeatRefused,proto3" json:"repeat_refused,omitempty"`
 	// With TIMES_WANTED: the file whose times to look up, and up to which offset.
 	TimesFile uint64 `protobuf:"varint,230,opt,name=times_file,json=timesFile,proto3" json:"times_file,omitempty"`
 	TimesTo   int64  `protobuf:"varint,231,opt,name=times_to,json=timesTo,proto3" json:"times_to,omitempty"`
@@ -5026,7 +5123,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5038,7 +5135,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5051,7 +5148,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -5215,6 +5312,13 @@ func (x *Result) GetMayYield() bool {
 	return false
 }
 
+func (x *Result) GetRepeatRefused() bool {
+	if x != nil {
+		return x.RepeatRefused
+	}
+	return false
+}
+
 func (x *Result) GetTimesFile() uint64 {
 	if x != nil {
 		return x.TimesFile
@@ -5288,7 +5392,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5300,7 +5404,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5313,7 +5417,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -5358,7 +5462,7 @@ type Times struct {
 
 func (x *Times) Reset() {
 	*x = Times{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5474,7 @@ func (x *Times) String() string {
 func (*Times) ProtoMessage() {}
 
 func (x *Times) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5487,7 @@ func (x *Times) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Times.ProtoReflect.Descriptor instead.
 func (*Times) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{44}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Times) GetIndex() []byte {
@@ -5418,7 +5522,7 @@ type ConfirmRules struct {
 
 func (x *ConfirmRules) Reset() {
 	*x = ConfirmRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5430,7 +5534,7 @@ func (x *ConfirmRules) String() string {
 func (*ConfirmRules) ProtoMessage() {}
 
 func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5443,7 +5547,7 @@ func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRules.ProtoReflect.Descriptor instead.
 func (*ConfirmRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{45}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ConfirmRules) GetRevision() uint64 {
@@ -5655,13 +5759,22 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04note\x18\x03 \x01(\tR\x04note\x12\x14\n" +
 	"\x05renew\x18\x04 \x01(\bR\x05renew\x12\x1f\n" +
 	"\vrules_below\x18\x05 \x01(\x04R\n" +
-	"rulesBelow\"l\n" +
+	"rulesBelow\"\xa0\x01\n" +
 	"\x06Recall\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1a\n" +
 	"\bdeadline\x18\x03 \x01(\x03R\bdeadline\x12 \n" +
 	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
-	"refusalKey\"M\n" +
+	"refusalKey\x122\n" +
+	"\aattempt\x18\xb0\t \x01(\v2\x17.quarry.catalog.AttemptR\aattempt\"\xc0\x01\n" +
+	"\aAttempt\x12\x1a\n" +
+	"\bbegan_at\x18\xb0\t \x01(\x03R\abeganAt\x12\x1e\n" +
+	"\n" +
+	"awaited_at\x18\xb1\t \x01(\x03R\tawaitedAt\x12\x1a\n" +
+	"\bheard_at\x18\xb2\t \x01(\x03R\aheardAt\x12\x11\n" +
+	"\x03age\x18\xb3\t \x01(\x03R\x03age\x12/\n" +
+	"\x06timing\x18\xb4\t \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x19\n" +
+	"\arefused\x18\xb5\t \x01(\bR\arefused\"M\n" +
 	"\bNoteRead\x12\x13\n" +
 	"\x04name\x18\xd7\b \x01(\tR\x04name\x12\x17\n" +
 	"\x06reader\x18\xd8\b \x01(\x06R\x06reader\x12\x13\n" +
@@ -5876,7 +5989,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xdc\t\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x84\n" +
+	"\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x121\n" +
@@ -5905,7 +6019,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06writes\x18I \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x12+\n" +
 	"\x05rival\x18x \x01(\v2\x15.quarry.catalog.RivalR\x05rival\x12&\n" +
 	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\x12\x1c\n" +
-	"\tmay_yield\x18\xbe\x01 \x01(\bR\bmayYield\x12\x1e\n" +
+	"\tmay_yield\x18\xbe\x01 \x01(\bR\bmayYield\x12&\n" +
+	"\x0erepeat_refused\x18\xb0\t \x01(\bR\rrepeatRefused\x12\x1e\n" +
 	"\n" +
 	"times_file\x18\xe6\x01 \x01(\x04R\ttimesFile\x12\x1a\n" +
 	"\btimes_to\x18\xe7\x01 \x01(\x03R\atimesTo\x12 \n" +
@@ -6007,7 +6122,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                 // 0: quarry.catalog.Verb
 	(Outcome)(0),              // 1: quarry.catalog.Outcome
@@ -6024,66 +6139,67 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Replay)(nil),            // 12: quarry.catalog.Replay
 	(*Remember)(nil),          // 13: quarry.catalog.Remember
 	(*Recall)(nil),            // 14: quarry.catalog.Recall
-	(*NoteRead)(nil),          // 15: quarry.catalog.NoteRead
-	(*SwitchRepack)(nil),      // 16: quarry.catalog.SwitchRepack
-	(*Lock)(nil),              // 17: quarry.catalog.Lock
-	(*Freeze)(nil),            // 18: quarry.catalog.Freeze
-	(*Decide)(nil),            // 19: quarry.catalog.Decide
-	(*Assembly)(nil),          // 20: quarry.catalog.Assembly
-	(*Lifespan)(nil),          // 21: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),        // 22: quarry.catalog.ChosenPart
-	(*Resolve)(nil),           // 23: quarry.catalog.Resolve
-	(*Thaw)(nil),              // 24: quarry.catalog.Thaw
-	(*Unlock)(nil),            // 25: quarry.catalog.Unlock
-	(*Unbind)(nil),            // 26: quarry.catalog.Unbind
-	(*Swap)(nil),              // 27: quarry.catalog.Swap
-	(*RepackReport)(nil),      // 28: quarry.catalog.RepackReport
-	(*Renew)(nil),             // 29: quarry.catalog.Renew
-	(*ExpireLease)(nil),       // 30: quarry.catalog.ExpireLease
-	(*Fence)(nil),             // 31: quarry.catalog.Fence
-	(*DemandCheck)(nil),       // 32: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),         // 33: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),         // 34: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),        // 35: quarry.catalog.MarkSealed
-	(*Released)(nil),          // 36: quarry.catalog.Released
-	(*ReserveCopy)(nil),       // 37: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),       // 38: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),          // 39: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),       // 40: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),             // 41: quarry.catalog.Sweep
-	(*RecheckRules)(nil),      // 42: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),     // 43: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),           // 44: quarry.catalog.Blocker
-	(*Result)(nil),            // 45: quarry.catalog.Result
-	(*Rival)(nil),             // 46: quarry.catalog.Rival
-	(*Times)(nil),             // 47: quarry.catalog.Times
-	(*ConfirmRules)(nil),      // 48: quarry.catalog.ConfirmRules
-	(entry.Code)(0),           // 49: quarry.entry.Code
-	(*Slab)(nil),              // 50: quarry.catalog.Slab
-	(*CordonedStores)(nil),    // 51: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),     // 52: quarry.entry.RuleSet
-	(*FullBuckets)(nil),       // 53: quarry.catalog.FullBuckets
-	(*Pointer)(nil),           // 54: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),    // 55: quarry.entry.Arrivals
-	(*Conditions)(nil),        // 56: quarry.catalog.Conditions
-	(*NewChunk)(nil),          // 57: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),      // 58: quarry.entry.Expiry
-	(entry.Tier)(0),           // 59: quarry.entry.Tier
-	(*entry.Attributes)(nil),  // 60: quarry.entry.Attributes
-	(*entry.Field)(nil),       // 61: quarry.entry.Field
-	(*entry.Past)(nil),        // 62: quarry.entry.Past
-	(entry.Beginning)(0),      // 63: quarry.entry.Beginning
-	(*Info)(nil),              // 64: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 65: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 66: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 67: quarry.catalog.Relabel
-	(*Lease)(nil),             // 68: quarry.catalog.Lease
-	(*Binding)(nil),           // 69: quarry.catalog.Binding
-	(*Transaction)(nil),       // 70: quarry.catalog.Transaction
-	(*Hold)(nil),              // 71: quarry.catalog.Hold
-	(*Receipt)(nil),           // 72: quarry.catalog.Receipt
-	(*EarlierRead)(nil),       // 73: quarry.catalog.EarlierRead
-	(*entry.AuditTrail)(nil),  // 74: quarry.entry.AuditTrail
+	(*Attempt)(nil),           // 15: quarry.catalog.Attempt
+	(*NoteRead)(nil),          // 16: quarry.catalog.NoteRead
+	(*SwitchRepack)(nil),      // 17: quarry.catalog.SwitchRepack
+	(*Lock)(nil),              // 18: quarry.catalog.Lock
+	(*Freeze)(nil),            // 19: quarry.catalog.Freeze
+	(*Decide)(nil),            // 20: quarry.catalog.Decide
+	(*Assembly)(nil),          // 21: quarry.catalog.Assembly
+	(*Lifespan)(nil),          // 22: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),        // 23: quarry.catalog.ChosenPart
+	(*Resolve)(nil),           // 24: quarry.catalog.Resolve
+	(*Thaw)(nil),              // 25: quarry.catalog.Thaw
+	(*Unlock)(nil),            // 26: quarry.catalog.Unlock
+	(*Unbind)(nil),            // 27: quarry.catalog.Unbind
+	(*Swap)(nil),              // 28: quarry.catalog.Swap
+	(*RepackReport)(nil),      // 29: quarry.catalog.RepackReport
+	(*Renew)(nil),             // 30: quarry.catalog.Renew
+	(*ExpireLease)(nil),       // 31: quarry.catalog.ExpireLease
+	(*Fence)(nil),             // 32: quarry.catalog.Fence
+	(*DemandCheck)(nil),       // 33: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),         // 34: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),         // 35: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),        // 36: quarry.catalog.MarkSealed
+	(*Released)(nil),          // 37: quarry.catalog.Released
+	(*ReserveCopy)(nil),       // 38: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),       // 39: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),          // 40: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),       // 41: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),             // 42: quarry.catalog.Sweep
+	(*RecheckRules)(nil),      // 43: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),     // 44: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),           // 45: quarry.catalog.Blocker
+	(*Result)(nil),            // 46: quarry.catalog.Result
+	(*Rival)(nil),             // 47: quarry.catalog.Rival
+	(*Times)(nil),             // 48: quarry.catalog.Times
+	(*ConfirmRules)(nil),      // 49: quarry.catalog.ConfirmRules
+	(entry.Code)(0),           // 50: quarry.entry.Code
+	(*Slab)(nil),              // 51: quarry.catalog.Slab
+	(*CordonedStores)(nil),    // 52: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),     // 53: quarry.entry.RuleSet
+	(*FullBuckets)(nil),       // 54: quarry.catalog.FullBuckets
+	(*Pointer)(nil),           // 55: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),    // 56: quarry.entry.Arrivals
+	(*Conditions)(nil),        // 57: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 58: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 59: quarry.entry.Expiry
+	(entry.Tier)(0),           // 60: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 61: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 62: quarry.entry.Field
+	(*entry.Past)(nil),        // 63: quarry.entry.Past
+	(entry.Beginning)(0),      // 64: quarry.entry.Beginning
+	(*Info)(nil),              // 65: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 66: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 67: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 68: quarry.catalog.Relabel
+	(*Lease)(nil),             // 69: quarry.catalog.Lease
+	(*Binding)(nil),           // 70: quarry.catalog.Binding
+	(*Transaction)(nil),       // 71: quarry.catalog.Transaction
+	(*Hold)(nil),              // 72: quarry.catalog.Hold
+	(*Receipt)(nil),           // 73: quarry.catalog.Receipt
+	(*EarlierRead)(nil),       // 74: quarry.catalog.EarlierRead
+	(*entry.AuditTrail)(nil),  // 75: quarry.entry.AuditTrail
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	4,   // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -6092,111 +6208,113 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	12,  // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
 	13,  // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
 	14,  // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	15,  // 6: quarry.catalog.Command.note_read:type_name -> quarry.catalog.NoteRead
+	16,  // 6: quarry.catalog.Command.note_read:type_name -> quarry.catalog.NoteRead
 	10,  // 7: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
 	11,  // 8: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
-	17,  // 9: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	18,  // 10: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	19,  // 11: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	23,  // 12: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	24,  // 13: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	25,  // 14: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	26,  // 15: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	27,  // 16: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	28,  // 17: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	49,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	16,  // 19: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	29,  // 20: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	30,  // 21: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	31,  // 22: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	32,  // 23: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	50,  // 24: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	33,  // 25: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	34,  // 26: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	35,  // 27: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	36,  // 28: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	37,  // 29: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	38,  // 30: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	40,  // 31: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	39,  // 32: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	39,  // 33: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	39,  // 34: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	51,  // 35: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	41,  // 36: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	52,  // 37: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	42,  // 38: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	18,  // 9: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	19,  // 10: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	20,  // 11: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	24,  // 12: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	25,  // 13: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	26,  // 14: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	27,  // 15: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	28,  // 16: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	29,  // 17: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	50,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	17,  // 19: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	30,  // 20: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	31,  // 21: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	32,  // 22: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	33,  // 23: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	51,  // 24: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	34,  // 25: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	35,  // 26: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	36,  // 27: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	37,  // 28: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	38,  // 29: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	39,  // 30: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	41,  // 31: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	40,  // 32: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	40,  // 33: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	40,  // 34: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	52,  // 35: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	42,  // 36: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	53,  // 37: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	43,  // 38: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
 	5,   // 39: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	48,  // 40: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
-	53,  // 41: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
-	54,  // 42: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	55,  // 43: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	49,  // 40: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
+	54,  // 41: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	55,  // 42: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	56,  // 43: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
 	0,   // 44: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
 	6,   // 45: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	56,  // 46: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	57,  // 47: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	58,  // 48: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	59,  // 49: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	60,  // 50: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	57,  // 46: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	58,  // 47: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	59,  // 48: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	60,  // 49: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	61,  // 50: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
 	2,   // 51: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
-	61,  // 52: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	62,  // 52: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
 	10,  // 53: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	62,  // 54: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	47,  // 55: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	63,  // 56: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	63,  // 54: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	48,  // 55: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	64,  // 56: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
 	7,   // 57: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
 	9,   // 58: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
-	56,  // 59: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
-	58,  // 60: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
-	61,  // 61: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
-	63,  // 62: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
+	57,  // 59: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
+	59,  // 60: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
+	62,  // 61: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
+	64,  // 62: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
 	10,  // 63: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	10,  // 64: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	10,  // 65: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	54,  // 66: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	56,  // 67: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	10,  // 68: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,   // 69: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	54,  // 70: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	64,  // 71: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	20,  // 72: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	10,  // 73: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,   // 74: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	22,  // 75: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	60,  // 76: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	21,  // 77: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	64,  // 78: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	47,  // 79: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	58,  // 80: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	65,  // 81: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	66,  // 82: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	54,  // 83: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	67,  // 84: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	55,  // 85: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	57,  // 86: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	49,  // 87: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	68,  // 88: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	50,  // 89: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,   // 90: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	54,  // 91: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,   // 92: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	64,  // 93: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	54,  // 94: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	44,  // 95: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	69,  // 96: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	70,  // 97: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	50,  // 98: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	71,  // 99: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	21,  // 100: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	72,  // 101: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	55,  // 102: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	46,  // 103: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	73,  // 104: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	74,  // 105: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
-	106, // [106:106] is the sub-list for method output_type
-	106, // [106:106] is the sub-list for method input_type
-	106, // [106:106] is the sub-list for extension type_name
-	106, // [106:106] is the sub-list for extension extendee
-	0,   // [0:106] is the sub-list for field type_name
+	15,  // 64: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
+	10,  // 65: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
+	10,  // 66: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	10,  // 67: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	55,  // 68: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	57,  // 69: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	10,  // 70: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,   // 71: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	55,  // 72: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	65,  // 73: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	21,  // 74: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	10,  // 75: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 76: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	23,  // 77: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	61,  // 78: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	22,  // 79: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	65,  // 80: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	48,  // 81: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	59,  // 82: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	66,  // 83: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	67,  // 84: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	55,  // 85: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	68,  // 86: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	56,  // 87: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	58,  // 88: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	50,  // 89: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	69,  // 90: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	51,  // 91: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 92: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	55,  // 93: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 94: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	65,  // 95: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	55,  // 96: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	45,  // 97: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	70,  // 98: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	71,  // 99: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	51,  // 100: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	72,  // 101: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	22,  // 102: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	73,  // 103: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	56,  // 104: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	47,  // 105: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	74,  // 106: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	75,  // 107: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
+	108, // [108:108] is the sub-list for method output_type
+	108, // [108:108] is the sub-list for method input_type
+	108, // [108:108] is the sub-list for extension type_name
+	108, // [108:108] is the sub-list for extension extendee
+	0,   // [0:108] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -6264,16 +6382,16 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_CountUsage)(nil),
 		(*Command_SetFullBuckets)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[26].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{}
 	file_internal_metadata_catalog_commands_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   46,
+			NumMessages:   47,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

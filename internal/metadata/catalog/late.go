@@ -282,6 +282,13 @@ func (s *Shard) recall(c *Recall) *Result {
 	if refused := s.late(c.Deadline, 0); refused != nil {
 		return refused
 	}
+	if c.Attempt.GetRefused() {
+		s.receipts.noteRefused(c.Key, c.Attempt)
+	} else if c.Attempt != nil {
+		if refused := s.receipts.repeatRefused(c.Key, c.Attempt); refused != nil {
+			return refused
+		}
+	}
 	return &Result{Binding: s.names.get(c.Name).CloneVT()}
 }
 

@@ -183,6 +183,8 @@ type Summary struct {
 	LastHoldDiedAt uint64 `protobuf:"varint,40,opt,name=last_hold_died_at,json=lastHoldDiedAt,proto3" json:"last_hold_died_at,omitempty"`
 	// The latest time that any tombstone has.
 	LatestTombstone int64 `protobuf:"varint,70,opt,name=latest_tombstone,json=latestTombstone,proto3" json:"latest_tombstone,omitempty"`
+	// When a refused attempt was last remembered (repeats.go).
+	LatestRefusal int64 `protobuf:"varint,1200,opt,name=latest_refusal,json=latestRefusal,proto3" json:"latest_refusal,omitempty"`
 	// The requests that have paused or resumed repacking.
 	RepackSwitches *entry.Arrivals `protobuf:"bytes,72,opt,name=repack_switches,json=repackSwitches,proto3" json:"repack_switches,omitempty"`
 	// Where the counters went on when the latest timeline began.
@@ -444,6 +446,13 @@ func (x *Summary) GetLastHoldDiedAt() uint64 {
 func (x *Summary) GetLatestTombstone() int64 {
 	if x != nil {
 		return x.LatestTombstone
+	}
+	return 0
+}
+
+func (x *Summary) GetLatestRefusal() int64 {
+	if x != nil {
+		return x.LatestRefusal
 	}
 	return 0
 }
@@ -2049,6 +2058,8 @@ type Receipt struct {
 	Refusal int32 `protobuf:"varint,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
 	// The refusal is not of one attempt, and holds for any fingerprint. It needs protocol.KeptRefusals.
 	Binds bool `protobuf:"varint,1110,opt,name=binds,proto3" json:"binds,omitempty"`
+	// The attempts with one key that were refused in one period (repeats.go).
+	Refused *entry.Arrivals `protobuf:"bytes,1200,opt,name=refused,proto3" json:"refused,omitempty"`
 	// Further fingerprints that a repeat may have.
 	OtherFingerprints []uint64 `protobuf:"fixed64,4,rep,packed,name=other_fingerprints,json=otherFingerprints,proto3" json:"other_fingerprints,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -2111,6 +2122,13 @@ func (x *Receipt) GetBinds() bool {
 		return x.Binds
 	}
 	return false
+}
+
+func (x *Receipt) GetRefused() *entry.Arrivals {
+	if x != nil {
+		return x.Refused
+	}
+	return nil
 }
 
 func (x *Receipt) GetOtherFingerprints() []uint64 {
@@ -3469,7 +3487,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xc7\r\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xef\r\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -3504,7 +3522,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\trule_walk\x183 \x01(\v2\x18.quarry.catalog.RuleWalkR\bruleWalk\x12+\n" +
 	"\x11budgets_following\x184 \x01(\bR\x10budgetsFollowing\x12)\n" +
 	"\x11last_hold_died_at\x18( \x01(\x04R\x0elastHoldDiedAt\x12)\n" +
-	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x12?\n" +
+	"\x10latest_tombstone\x18F \x01(\x03R\x0flatestTombstone\x12&\n" +
+	"\x0elatest_refusal\x18\xb0\t \x01(\x03R\rlatestRefusal\x12?\n" +
 	"\x0frepack_switches\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x0erepackSwitches\x12\x14\n" +
 	"\x05floor\x18\x1f \x01(\x04R\x05floor\x12(\n" +
 	"\x0frecovered_floor\x18\xbe\x01 \x01(\x04R\x0erecoveredFloor\x122\n" +
@@ -3645,12 +3664,13 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04Move\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x03R\x04from\x12\x0e\n" +
 	"\x02to\x18\x02 \x01(\x03R\x02to\x12\x16\n" +
-	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xb5\x01\n" +
+	"\x06offset\x18\x03 \x01(\x03R\x06offset\"\xe8\x01\n" +
 	"\aReceipt\x12 \n" +
 	"\vfingerprint\x18\x01 \x01(\x06R\vfingerprint\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\x12\x18\n" +
 	"\arefusal\x18\x03 \x01(\x05R\arefusal\x12\x15\n" +
-	"\x05binds\x18\xd6\b \x01(\bR\x05binds\x12-\n" +
+	"\x05binds\x18\xd6\b \x01(\bR\x05binds\x121\n" +
+	"\arefused\x18\xb0\t \x01(\v2\x16.quarry.entry.ArrivalsR\arefused\x12-\n" +
 	"\x12other_fingerprints\x18\x04 \x03(\x06R\x11otherFingerprints\"\xdb\x01\n" +
 	"\n" +
 	"Conditions\x12\x14\n" +
@@ -3887,28 +3907,29 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	42, // 20: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
 	22, // 21: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
 	17, // 22: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	13, // 23: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	24, // 24: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	13, // 25: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	26, // 26: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	40, // 27: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	39, // 28: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	38, // 29: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	43, // 30: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	29, // 31: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 32: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 33: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	31, // 34: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	31, // 35: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	32, // 36: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	43, // 37: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	31, // 38: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	44, // 39: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	40, // [40:40] is the sub-list for method output_type
-	40, // [40:40] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	38, // 23: quarry.catalog.Receipt.refused:type_name -> quarry.entry.Arrivals
+	13, // 24: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	24, // 25: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	13, // 26: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	26, // 27: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	40, // 28: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	39, // 29: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	38, // 30: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	43, // 31: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	29, // 32: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 33: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 34: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	31, // 35: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	31, // 36: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	32, // 37: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	43, // 38: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	31, // 39: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	44, // 40: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	41, // [41:41] is the sub-list for method output_type
+	41, // [41:41] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }

@@ -54,6 +54,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.BudgetsFollowing = m.BudgetsFollowing
 	r.LastHoldDiedAt = m.LastHoldDiedAt
 	r.LatestTombstone = m.LatestTombstone
+	r.LatestRefusal = m.LatestRefusal
 	r.Floor = m.Floor
 	r.RecoveredFloor = m.RecoveredFloor
 	r.SetBack = m.SetBack.CloneVT()
@@ -588,6 +589,13 @@ func (m *Receipt) CloneVT() *Receipt {
 	r.Info = m.Info.CloneVT()
 	r.Refusal = m.Refusal
 	r.Binds = m.Binds
+	if rhs := m.Refused; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Arrivals }); ok {
+			r.Refused = vtpb.CloneVT()
+		} else {
+			r.Refused = proto.Clone(rhs).(*entry.Arrivals)
+		}
+	}
 	if rhs := m.OtherFingerprints; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1205,6 +1213,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.NextDeparture != that.NextDeparture {
+		return false
+	}
+	if this.LatestRefusal != that.LatestRefusal {
 		return false
 	}
 	if this.ReclaimAskedAt != that.ReclaimAskedAt {
@@ -1927,6 +1938,13 @@ func (this *Receipt) EqualVT(that *Receipt) bool {
 	if this.Binds != that.Binds {
 		return false
 	}
+	if equal, ok := interface{}(this.Refused).(interface{ EqualVT(*entry.Arrivals) bool }); ok {
+		if !equal.EqualVT(that.Refused) {
+			return false
+		}
+	} else if !proto.Equal(this.Refused, that.Refused) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2640,6 +2658,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5e
 		i--
 		dAtA[i] = 0xb0
+	}
+	if m.LatestRefusal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestRefusal))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.NextDeparture != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextDeparture))
@@ -4344,6 +4369,30 @@ func (m *Receipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Refused != nil {
+		if vtmsg, ok := interface{}(m.Refused).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Refused)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0x82
+	}
 	if m.Binds {
 		i--
 		if m.Binds {
@@ -5815,6 +5864,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.NextDeparture != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.NextDeparture))
 	}
+	if m.LatestRefusal != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestRefusal))
+	}
 	if m.ReclaimAskedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimAskedAt))
 	}
@@ -6377,6 +6429,16 @@ func (m *Receipt) SizeVT() (n int) {
 	}
 	if m.Binds {
 		n += 3
+	}
+	if m.Refused != nil {
+		if size, ok := interface{}(m.Refused).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Refused)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7897,6 +7959,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextDeparture |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestRefusal", wireType)
+			}
+			m.LatestRefusal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestRefusal |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11229,6 +11310,50 @@ func (m *Receipt) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Binds = bool(v != 0)
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Refused == nil {
+				m.Refused = &entry.Arrivals{}
+			}
+			if unmarshal, ok := interface{}(m.Refused).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Refused); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -15676,6 +15801,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LatestRefusal", wireType)
+			}
+			m.LatestRefusal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LatestRefusal |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1510:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimAskedAt", wireType)
@@ -19033,6 +19177,50 @@ func (m *Receipt) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Binds = bool(v != 0)
+		case 1200:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Refused", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Refused == nil {
+				m.Refused = &entry.Arrivals{}
+			}
+			if unmarshal, ok := interface{}(m.Refused).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Refused); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -14,6 +14,7 @@ import (
 // still lie in a paused gateway, and must not land once the conditions come true: the client was told that nothing changed.
 //
 // Any other refusal of an append in a batch is kept for that attempt only, in case its log entry is repeated.
+// For what other refusals mean to earlier attempts, see repeats.go.
 
 // RefusalKey is what the failure of a change's conditions is kept under, or nil if the change has no terms.
 // The name counts because a request may follow its file to another name under one key.
@@ -54,6 +55,9 @@ func (c *Change) batchAttempt() batchAttempt { return batchAttempt{c.Target.Name
 // change carries out a user's request, and notes if an append of a batch must be sent again.
 func (s *Shard) change(c *Change) *Result {
 	result := s.judge(c)
+	if result.Outcome.mayPassLater() {
+		s.receipts.noteRefused(c.Key, c)
+	}
 	if result.Outcome != Outcome_OUTCOME_DONE && c.GetAttempt() != 0 && !result.Outcome.isVerdict() && s.deferred[c.batchAttempt()] == nil {
 		if s.deferred == nil {
 			s.deferred = map[batchAttempt]*Result{}

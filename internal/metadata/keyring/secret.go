@@ -8,8 +8,6 @@ import (
 	"encoding/base32"
 	"encoding/binary"
 	"encoding/hex"
-	"fmt"
-	"regexp"
 	"strings"
 )
 
@@ -76,17 +74,6 @@ func CleanID(text string) string {
 		return id
 	}
 	return ""
-}
-
-// withSecret matches a key's token, and the ticket of a shared URL.
-var withSecret = regexp.MustCompile(fmt.Sprintf(`(%s[0-9A-Z]{%d})\.[\w.-]{%d,}`, idPrefix, idLength-len(idPrefix), signatureBytes))
-
-// WithoutSecrets leaves only the key's id of each token and each shared URL's ticket in a text.
-func WithoutSecrets(text string) string {
-	if !strings.Contains(text, idPrefix) {
-		return text
-	}
-	return withSecret.ReplaceAllString(text, "$1.…")
 }
 
 func newSalt() string { return rand.Text() }
