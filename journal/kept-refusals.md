@@ -22,4 +22,4 @@ Refusals have had an index of their own. A plain append has no hash, so it looks
 **The trap.** In a batch, an append's `Quarry-If-Size` may count on the one before it. If that is turned away for a moment, the gateway used to ignore the second one's refusal and send both again.
 A kept refusal would have made that final. So the shard gives the second append the first one's answer.
 
-**Not bound.** A 404, or a link's 409, still binds nothing. Neither does a 412 through a gateway that has yet to hear of version 11.
+**Not bound.** A 404, or a link's 409, binds nothing, and only [stops earlier attempts](one-age-for-a-request.md#a-refusal-is-a-later-write). Nor does a 412 bind through a gateway that has yet to hear of version 11.

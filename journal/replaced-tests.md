@@ -1971,3 +1971,9 @@ The old counter also counted the program's own reads, not the kernel's, so the s
 
 A second model read the changes to five test files of `internal/backup`, and **accepted them.** They follow the new types, with the same cases and expectations.
 `countedReads` now counts each ranged read of an index as it counted a whole one, which is no less strict.
+
+## Three expectations, after a request got one age
+
+- `TestRenamesThatGiveWayToEachOtherDoNotBecomeLate` wanted a pause of seconds to keep a request young, which is how a later write was lost. `TestOfRenamesThatGiveWayToEachOtherOneNeedsARepeatAtMost` has the same script. One rename may get 503, and its one repeat must succeed.
+- `TestARefusalFreesNoTokenWhileADuplicateIsUnderWay` wanted an attempt to land after its duplicate's 404. It must now be refused, and a new one must land. The check of the token is unchanged.
+- `TestNoLineHasASecretAndNoneIsForged` plants its file under a name of the trail's form, as any other keeps the trail from starting.

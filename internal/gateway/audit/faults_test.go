@@ -16,6 +16,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -144,5 +145,29 @@ func TestSumsEndWithTheTrail(t *testing.T) {
 			counted += line.Count
 		}
 		c.Check(counted == polls && len(lines) < 10, "%d lines count %d reads", len(lines), counted)
+	})
+}
+
+func TestADeleteThatHasWaitedForItsLineUndoesNoLaterWrite(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		d := newDoor(c.Gateway)
+		c.Must(d.setAudit("on", "default"))
+		c.Must(c.Append("default/a", []byte("old")))
+		stalled := true
+		c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+			for _, stores := message.(*store.AppendRequest); stores && stalled; {
+				c.Sleep(100 * time.Millisecond)
+			}
+			return nil
+		}
+		c.Runtime.Go(func() {
+			c.Sleep(1500 * time.Millisecond)
+			c.Must(d.change("tier", files.Request{Verb: catalog.Verb_VERB_SET_TIER, Name: "default/a"}, "")) // It needs no store, and no line.
+			stalled = false
+		})
+		ctx, request, _ := d.trail.Begin(c.BehindAProxy(), audit.Change, audit.Line{Operation: "delete"})
+		_, err := c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_DELETE, Name: "default/a"})
+		request.Finish(ctx, http.StatusServiceUnavailable, "")
+		c.Check(errors.Is(err, meta.ErrSuperseded) && string(c.Read("default/a")) == "old", "the delete got %v", err)
 	})
 }

@@ -5,7 +5,7 @@
 // A Service checks each request, and hands it to these parts:
 //
 //	receiver   body.go     reads a short body into memory, and streams a long one to the stores
-//	committer  commit.go   commits a write in its shard, a short one by way of package appends, and retries it through redirects
+//	committer  commit.go   commits a write in its shard, a short one by way of package appends, and retries it as retries.go says
 //	finder     find.go     looks a file up, and fetches the layout of one version
 //	fetcher    read.go     reads that version's bytes from the stores, with read-ahead
 //	watcher    feeds.go    waits for a file to change, with one long poll and one read for all its followers

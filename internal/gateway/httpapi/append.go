@@ -70,7 +70,7 @@ func (h *handler) Begin(w http.ResponseWriter, r *http.Request, ready func()) ht
 		a.caller = h.Keys.KnownToken(token)
 	}
 	// A forbidden append gets its 403, and so its line in the audit trail, also during an overload.
-	if a.caller != nil && a.caller.Allow(keyring.Append, r.URL.Path[len(filesPath):]) == nil && h.Files.Sheds(a.caller, r.ContentLength) {
+	if a.caller != nil && h.Files.Sheds(a.caller, r.ContentLength) && a.caller.Allow(keyring.Append, r.URL.Path[len(filesPath):]) == nil {
 		a.refusal = files.ErrOverloaded
 	} else if a.caller != nil {
 		a.keyed, a.ctx = keyring.Context{Context: a.ctx, Key: a.caller}, &a.keyed
