@@ -16,6 +16,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [levelling the waves of repacks](levelling-repacks.md)
 - [order in a batch](order-in-a-batch.md)
 - [a 412 that binds](kept-refusals.md)
+- [one age for a request](one-age-for-a-request.md)
 - [moves of growing logs](guarded-moves.md)
 - [rules that count from the last write](sliding-rules.md)
 - [very long files](long-files.md)
