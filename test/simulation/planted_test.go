@@ -74,7 +74,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/catalog/transaction.go", "s.doom(e, link)", ""},
 		}},
 		{"a 412 binds only its own attempt", wrongAnswer, []edit{
-			{"gateway/files/commit.go", " Terms: w.terms,", ""},
+			{"gateway/files/write.go", " Terms: w.terms,", ""},
 		}},
 		{"a move is guarded only in its name's shard", `a move has deleted lines`, []edit{
 			{"metadata/catalog/change.go", "(e != nil || redirect.GetOutcome() == Outcome_OUTCOME_ELSEWHERE)", "e != nil"},
