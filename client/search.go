@@ -28,6 +28,7 @@ type SearchQuery struct {
 	// Invert finds the lines that Pattern does not match.
 	Invert bool
 	// Fields keeps to the JSON lines that have all these values, as strings, numbers or booleans. The name "a.b" finds b within a.
+	// A list has the value of each of its elements, and a shipped line also has the fields that its application wrote.
 	Fields []Field
 	// ByEvent has Since and Until go by a JSON line's own time. A line without one still goes by its commit.
 	ByEvent bool
@@ -46,6 +47,8 @@ type Field struct{ Name, Value string }
 type SearchTotals struct {
 	ReadBytes    int64 `json:"read_bytes"`
 	SkippedBytes int64 `json:"skipped_bytes"`
+	// UntimedLines is above zero if ByEvent or Newest went by the commits of some lines, as those have no readable time.
+	UntimedLines int64 `json:"untimed_lines"`
 }
 
 // Line is a line of a file.
@@ -101,7 +104,7 @@ func resumable(err error) bool {
 	return !refused || refusal.transient()
 }
 
-// searcher is one search, over any number of requests. Its Limit counts down.
+// searcher is one search, over any number of requests. Its Limit counts down to one.
 type searcher struct {
 	SearchQuery
 	bucket  File
@@ -110,22 +113,26 @@ type searcher struct {
 	backoff backoff
 	// fulfilled says that it has ended at its limit, and so the answer's end is near.
 	ended, fulfilled bool
+	// withinContext says that lines behind the last match are still to come.
+	withinContext bool
 }
 
 type searchRecord struct {
-	Key          string `json:"key"`
-	Offset       int64  `json:"offset"`
-	Line         string `json:"line"`
-	Exact        []byte `json:"base64"`
-	Truncated    bool   `json:"truncated"`
-	Context      bool   `json:"context"`
-	Apart        bool   `json:"apart"`
-	ReadBytes    int64  `json:"read_bytes"`
-	SkippedBytes int64  `json:"skipped_bytes"`
-	Checkpoint   string `json:"checkpoint"`
-	Next         string `json:"next"`
-	Done         bool   `json:"done"`
-	Error        *struct {
+	Key           string `json:"key"`
+	Offset        int64  `json:"offset"`
+	Line          string `json:"line"`
+	Exact         []byte `json:"base64"`
+	Truncated     bool   `json:"truncated"`
+	Context       bool   `json:"context"`
+	Apart         bool   `json:"apart"`
+	ReadBytes     int64  `json:"read_bytes"`
+	SkippedBytes  int64  `json:"skipped_bytes"`
+	UntimedLines  int64  `json:"untimed_lines"`
+	WithinContext bool   `json:"within_context"`
+	Checkpoint    string `json:"checkpoint"`
+	Next          string `json:"next"`
+	Done          bool   `json:"done"`
+	Error         *struct {
 		Code    Code   `json:"code"`
 		Message string `json:"message"`
 		Status  int    `json:"status"`
@@ -163,25 +170,25 @@ func (s *searcher) receive(body io.ReadCloser) error {
 	for decoder := jsontext.NewDecoder(body); !s.ended || s.fulfilled && s.Totals != nil; {
 		var record searchRecord
 		switch err := json.UnmarshalDecode(decoder, &record); {
-		case err != nil && s.fulfilled:
+		case err != nil && s.ended:
 			return nil
 		case err != nil:
 			return fmt.Errorf("the search broke off: %w", brokenOff(err))
 		case record.Error != nil:
+			s.count(record)
 			failure := &Error{Status: record.Error.Status, Code: record.Error.Code, Message: record.Error.Message}
 			if s.pass(held, record.Error.Retry); s.ended {
 				return nil
 			}
 			return s.skip(record.Error.Key, record.Error.Skip, failure)
 		case record.Done || record.Next != "":
-			if s.Totals != nil {
-				*s.Totals = SearchTotals{s.Totals.ReadBytes + record.ReadBytes, s.Totals.SkippedBytes + record.SkippedBytes}
-			}
+			s.count(record)
 			s.pass(held, record.Next)
 			s.ended = s.ended || record.Done
 			_, _ = io.CopyN(io.Discard, body, maxErrorBytes) // That only keeps the connection.
 			return nil
 		case record.Checkpoint != "":
+			s.withinContext = false
 			s.pass(held, record.Checkpoint)
 			held = held[:0]
 		case record.Key != "":
@@ -191,8 +198,18 @@ func (s *searcher) receive(body io.ReadCloser) error {
 	return nil
 }
 
-// pass yields the lines before a cursor. No cursor comes between a match and the context behind it.
+// count takes the last record of an answer.
+func (s *searcher) count(end searchRecord) {
+	if s.withinContext = end.WithinContext; s.Totals != nil {
+		*s.Totals = SearchTotals{s.Totals.ReadBytes + end.ReadBytes, s.Totals.SkippedBytes + end.SkippedBytes, s.Totals.UntimedLines + end.UntimedLines}
+	}
+}
+
+// pass yields the lines before a cursor. An answer that begins within a context has a checkpoint right behind that.
 func (s *searcher) pass(lines []Line, cursor string) {
+	if s.ended {
+		return
+	}
 	for _, line := range lines {
 		if s.fulfilled && !line.Context {
 			break
@@ -200,10 +217,10 @@ func (s *searcher) pass(lines []Line, cursor string) {
 			s.ended, s.fulfilled = true, false
 			return
 		} else if !line.Context {
-			s.fulfilled, s.Limit = s.Limit == 1, max(s.Limit-1, 0)
+			s.fulfilled, s.Limit = s.Limit == 1, max(s.Limit-1, min(s.Limit, 1))
 		}
 	}
-	s.ended = s.fulfilled
+	s.ended = s.fulfilled && !s.withinContext
 	if cursor != s.cursor {
 		s.backoff.end()
 		s.cursor, s.backoff = cursor, s.bucket.client.newBackoff()
@@ -222,6 +239,6 @@ func (s *searcher) skip(key, cursor string, failure *Error) error {
 		skipped.Err = fmt.Errorf("%w or went after a part of it had been searched", ErrChanged)
 	}
 	s.pass(nil, cursor)
-	s.ended = !s.yield(Line{}, skipped)
+	s.ended = !s.yield(Line{}, skipped) || s.fulfilled
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/base/input"
+	"fernhill.example/quarry/internal/base/logline"
 )
 
 // errNoMatch ends grep with the exit code 1, and no message.
@@ -115,12 +117,12 @@ func (g *grep) takeOptions(cmd *cobra.Command) error {
 	}
 	for _, field := range g.fields {
 		name, value, _ := strings.Cut(field, "=")
-		if name == "" || value == "" {
-			return usagef("--field takes NAME=VALUE, such as level=error")
+		if err := (logline.Field{Name: name, Value: value}).Check(); err != nil {
+			return usageError{err}
 		}
 		q.Fields = append(q.Fields, client.Field{Name: name, Value: value})
 	}
-	if g.stats {
+	if g.stats || q.ByEvent || q.Newest {
 		q.Totals = new(client.SearchTotals)
 	}
 	return nil
@@ -156,9 +158,7 @@ func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
 			return err
 		}
 		err := cmp.Or(g.endFile(), out.flush())
-		if t := g.query.Totals; t != nil {
-			fmt.Fprintf(cmd.ErrOrStderr(), "quarry: read %s, and skipped %s by indexes\n", formatBytes(t.ReadBytes), formatBytes(t.SkippedBytes))
-		}
+		g.printTotals(cmd.ErrOrStderr())
 		switch {
 		case out.troubles > 0 && (!g.quiet || g.inFile == 0): // With -q, one match is the whole answer.
 			return fmt.Errorf("%s could not be searched to the end; the last was %w", formatCount(out.troubles, "file"), out.trouble)
@@ -170,8 +170,34 @@ func (g *grep) run(cmd *cobra.Command, args []string) (err error) {
 		if err == nil && len(page.Files) == 0 {
 			err = out.warn(prefix, "no file's name begins so")
 		}
-		return cmp.Or(err, errNoMatch)
+		return cmp.Or(err, g.doubtFields(), errNoMatch)
 	})
+}
+
+func (g *grep) printTotals(to io.Writer) {
+	t := g.query.Totals
+	if g.stats {
+		fmt.Fprintf(to, "quarry: read %s, and skipped %s by indexes\n", formatBytes(t.ReadBytes), formatBytes(t.SkippedBytes))
+	}
+	if t != nil && t.UntimedLines > 0 {
+		fmt.Fprintf(to, "quarry: %s had no readable time, and went by the time of storing instead\n", formatCount(t.UntimedLines, "line"))
+	}
+}
+
+// querySyntax finds a value that may be meant as several fields, or whose quotes or spaces may be meant as syntax.
+var querySyntax = regexp.MustCompile(`(?:,|&&?|\s(?i:and|or)\s)\s*[\w.@-]+\s*[!<>]?=|^\s|^".*"$|^'.*'$`)
+
+// doubtFields is for a search without a match. Values can look like that and lists can have several, so neither is refused sooner.
+func (g *grep) doubtFields() error {
+	for i, field := range g.query.Fields {
+		if querySyntax.MatchString(field.Value) {
+			return usagef("no line has the whole text %q as its %s; give each --field by itself, without quotes or spaces around its value", field.Value, field.Name)
+		}
+		if slices.ContainsFunc(g.query.Fields[:i], func(f client.Field) bool { return f.Name == field.Name && f != field }) {
+			return usagef("no line has all the values for %s, which only a list can; for either value, use a pattern", field.Name)
+		}
+	}
+	return nil
 }
 
 // expression joins patterns into one. As in grep(1), each line of one is a pattern of its own.
@@ -193,7 +219,7 @@ func (g *grep) expression(patterns []string) (string, error) {
 	if g.wholeLines {
 		expression = "^(?:" + expression + ")$"
 	} else if g.words {
-		expression = `(?:^|[^\pL\pN_])(?:` + expression + `)(?:$|[^\pL\pN_])`
+		expression = `(?:^|[^\pL\p{Nd}\p{Nl}_])(?:` + expression + `)(?:$|[^\pL\p{Nd}\p{Nl}_])`
 	}
 	if g.ignoreCase {
 		expression = "(?i)" + expression

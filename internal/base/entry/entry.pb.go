@@ -442,7 +442,9 @@ type ChunkLines struct {
 	// Some line has no time of its own.
 	Untimed bool `protobuf:"varint,7,opt,name=untimed,proto3" json:"untimed,omitempty"`
 	// The chunk ends with a newline.
-	Closed        bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	Closed bool `protobuf:"varint,8,opt,name=closed,proto3" json:"closed,omitempty"`
+	// How the lines were read (lineindex.Edition). It needs protocol.SecondIndexEdition.
+	Edition       uint32 `protobuf:"varint,1240,opt,name=edition,proto3" json:"edition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +533,13 @@ func (x *ChunkLines) GetClosed() bool {
 		return x.Closed
 	}
 	return false
+}
+
+func (x *ChunkLines) GetEdition() uint32 {
+	if x != nil {
+		return x.Edition
+	}
+	return 0
 }
 
 // ChunkTimes says between which seconds since 1970 a chunk's bytes were first written.
@@ -3136,7 +3145,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x0eall_emptied_at\x18\v \x01(\x04R\fallEmptiedAt\x12.\n" +
 	"\x05times\x18\x0f \x01(\v2\x18.quarry.entry.ChunkTimesR\x05times\x12/\n" +
 	"\x05lines\x18\xbc\n" +
-	" \x01(\v2\x18.quarry.entry.ChunkLinesR\x05lines\"\xde\x01\n" +
+	" \x01(\v2\x18.quarry.entry.ChunkLinesR\x05lines\"\xf9\x01\n" +
 	"\n" +
 	"ChunkLines\x12\x16\n" +
 	"\x06length\x18\x01 \x01(\rR\x06length\x12!\n" +
@@ -3146,7 +3155,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\ffirst_second\x18\x05 \x01(\x03R\vfirstSecond\x12\x18\n" +
 	"\aseconds\x18\x06 \x01(\x03R\aseconds\x12\x18\n" +
 	"\auntimed\x18\a \x01(\bR\auntimed\x12\x16\n" +
-	"\x06closed\x18\b \x01(\bR\x06closed\"{\n" +
+	"\x06closed\x18\b \x01(\bR\x06closed\x12\x19\n" +
+	"\aedition\x18\xd8\t \x01(\rR\aedition\"{\n" +
 	"\n" +
 	"ChunkTimes\x12!\n" +
 	"\ffirst_second\x18\x01 \x01(\x03R\vfirstSecond\x12'\n" +

@@ -66,6 +66,7 @@ func (m *ChunkLines) CloneVT() *ChunkLines {
 	r.Seconds = m.Seconds
 	r.Untimed = m.Untimed
 	r.Closed = m.Closed
+	r.Edition = m.Edition
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -935,6 +936,9 @@ func (this *ChunkLines) EqualVT(that *ChunkLines) bool {
 		return false
 	}
 	if this.Closed != that.Closed {
+		return false
+	}
+	if this.Edition != that.Edition {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2324,6 +2328,13 @@ func (m *ChunkLines) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Edition != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Edition))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.Closed {
 		i--
@@ -4844,6 +4855,9 @@ func (m *ChunkLines) SizeVT() (n int) {
 	if m.Closed {
 		n += 2
 	}
+	if m.Edition != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.Edition))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6352,6 +6366,25 @@ func (m *ChunkLines) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Closed = bool(v != 0)
+		case 1240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edition", wireType)
+			}
+			m.Edition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Edition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13027,6 +13060,25 @@ func (m *ChunkLines) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Closed = bool(v != 0)
+		case 1240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Edition", wireType)
+			}
+			m.Edition = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Edition |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -28,6 +28,7 @@ var builders = sync.Pool{New: func() any { return &builder{records: logline.NewR
 
 // Build returns the index of a chunk, in at most so many bytes, and what the metadata keeps of it. Its bands end where the blocks do,
 // or with the lines that cross those ends. Both results are empty if the chunk is no text, or if the room is too small.
+// The index is of the present Edition, but it is for the caller to say so.
 func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]byte) ([]byte, *entry.ChunkLines) {
 	whole := bytes.LastIndexByte(plain, '\n') + 1
 	if whole == 0 || input.IsUTF16(plain) || input.Compression(plain) != "" { // A search must meet the start of such a file.
@@ -46,7 +47,11 @@ func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]by
 		keyEnds[i] = len(b.keys)
 	}
 	seal, _ := newSeal(sealKey[:]) // Its length is right.
-	index, s := seal.Seal(nil, nonceAt(0), table.encode(), nil), shapeFor(len(table.Bands))
+	s := shapeFor(len(table.Bands))
+	if len(table.encode())+sealBytes+s.pageBytes() > mostBytes { // The times and words save more than these do.
+		table.Head, table.Tail = nil, nil
+	}
+	index := seal.Seal(nil, nonceAt(0), table.encode(), nil)
 	lines := &entry.ChunkLines{TableLength: uint32(len(index)), Bands: uint32(s.bands), Key: sealKey[:], Untimed: all.Untimed, Closed: whole == len(plain)}
 	if all.First <= all.Last {
 		lines.FirstSecond = all.First / int64(time.Second)
@@ -101,6 +106,7 @@ func (b *builder) read(z *Band, text []byte) (bits int) {
 		at, _ := b.records.Read(line)
 		if z.add(TimesAt(at)); escapesAWordByte(line) {
 			b.decoder.AllTexts(line, addText)
+			logline.InnerStrings(line, addText)
 		}
 	}
 	if bytes.HasPrefix(text, []byte("\ufeff")) { // It is part of its line only if no file begins with it.

@@ -65,6 +65,8 @@ func TimesAt(at int64) Times {
 func TimesOf(lines *entry.ChunkLines) Times {
 	const second = int64(time.Second)
 	switch end := lines.FirstSecond + lines.Seconds; {
+	case lines.Edition < Edition: // Only a probe can tell which of its times hold.
+		return AnyTimes
 	case lines.Seconds == 0:
 		return Times{noTimes.First, noTimes.Last, lines.Untimed}
 	case end > math.MaxInt64/second:

@@ -11,8 +11,13 @@ const mostGrams = 5
 
 // Need is what a band must have if one of its lines is to match: all of some keys, and one of each set of choices. Its zero value is nothing.
 type Need struct {
+	// Times says that the bands' times are wanted too. And drops it.
+	Times bool
+
 	keys    []key
 	choices [][]Need
+	// inFirstEdition, unless nil, takes its place in such an index.
+	inFirstEdition *Need
 }
 
 // IsZero reports whether any band will do.
@@ -27,11 +32,23 @@ func (n Need) And(other Need) Need {
 		grams += oneIf(k&1 == 0)
 		return k&1 == 0 && grams > mostGrams
 	})
-	return Need{keys, slices.Concat(n.choices, other.choices)}
+	both := Need{keys: keys, choices: slices.Concat(n.choices, other.choices)}
+	if n.inFirstEdition != nil || other.inFirstEdition != nil {
+		both.inFirstEdition = new(n.ofFirstEdition().And(other.ofFirstEdition()))
+	}
+	return both
 }
 
 // NeedOfValue is the Need of a line that has a field with this value.
-func NeedOfValue(value string) Need { return needOfText([]byte(value), true, true) }
+func NeedOfValue(value string) Need {
+	n := needOfWords(value)
+	if !n.IsZero() {
+		n.inFirstEdition = &Need{choices: [][]Need{{n, hasMessage}}}
+	}
+	return n
+}
+
+func needOfWords(text string) Need { return needOfText([]byte(text), true, true) }
 
 // NeedOf is the Need of a line that a simplified expression matches, itself or by one of its texts.
 func NeedOf(re *syntax.Regexp) Need { return needOf(re, false, false) }

@@ -6,6 +6,8 @@ import (
 	"bytes"
 
 	"github.com/go-json-experiment/json/jsontext"
+
+	"fernhill.example/quarry/internal/base/jsonscan"
 )
 
 // MaxBytes bounds an ingested line, with its end. It has room for a text of a MiB in which each byte takes an escape of six, and for its labels.
@@ -28,12 +30,53 @@ func (d *Decoder) Texts(line []byte, yield func(text []byte) bool) {
 // AllTexts is Texts for any line, as if it were an envelope. So it also has the value of each field that has an escape.
 func (d *Decoder) AllTexts(line []byte, yield func(text []byte) bool) {
 	for in := (stringReader{rest: line}); in.next(); {
-		isMessage := !in.isName && namesMessage(in.name) && (in.depth == 1 || string(in.outermost) == "body")
+		isMessage := in.isMessage()
 		if !isMessage && bytes.IndexByte(in.quoted, '\\') < 0 {
 			continue
 		}
 		if text := unquote(&d.outer, in.quoted); !yieldLines(text, yield) || isMessage && !d.yieldWrapped(text, yield) {
 			return
+		}
+	}
+}
+
+// SaysOnly reports whether a line is an envelope, and a test holds for all that the application wrote into it:
+// each line of its message, and of any other string with several lines, such as a stack trace.
+func (d *Decoder) SaysOnly(line []byte, holds func(text []byte) bool) bool {
+	return len(line) < MaxBytes && isEnvelope(line) && saysOnly(line, holds, &d.outer, &d.inner)
+}
+
+// saysOnly has no spare buffer in a message within a message.
+func saysOnly(object []byte, holds func([]byte) bool, buffer, spare *[]byte) (only bool) {
+	for in := (stringReader{rest: object}); in.next(); {
+		switch {
+		case spare != nil && in.isMessage() || in.isShippersMessage():
+			text := unquote(buffer, in.quoted)
+			only = only || yieldLines(text, holds) || spare != nil && MayHaveTexts(text) && saysOnly(text, holds, spare, nil)
+		case bytes.IndexByte(in.quoted, '\\') >= 0:
+			if text := unquote(buffer, in.quoted); bytes.Contains(bytes.TrimSuffix(text, []byte("\n")), []byte("\n")) && !yieldLines(text, holds) {
+				return false
+			}
+		}
+	}
+	return only
+}
+
+// InnerStrings yields the decoded strings of the JSON objects that a line has within its strings, if they have an escape.
+// With AllTexts, that covers every value that a RecordReader compares.
+func InnerStrings(line []byte, yield func(text []byte) bool) { innerStrings(line, yield, 0) }
+
+func innerStrings(object []byte, yield func([]byte) bool, wrappings int) {
+	for in := (stringReader{rest: object}); in.next(); {
+		if bytes.IndexByte(in.quoted, '\\') < 0 || wrappings == 0 && !namesMessage(in.name) && !bytes.Contains(in.name, []byte(`\`)) {
+			continue
+		}
+		text := jsonscan.TextOf(in.quoted)
+		if wrappings > 0 {
+			yield(text)
+		}
+		if wrappings < mostWrappings && MayBeRecord(text) {
+			innerStrings(text, yield, wrappings+1)
 		}
 	}
 }
@@ -44,12 +87,23 @@ func (d *Decoder) yieldWrapped(message []byte, yield func([]byte) bool) bool {
 		return true // To go through the strings takes several times as long.
 	}
 	for in := (stringReader{rest: message}); in.next(); {
-		if !in.isName && in.depth == 1 && namesShippersMessage(in.name) && !yieldLines(unquote(&d.inner, in.quoted), yield) {
+		if in.isShippersMessage() && !yieldLines(unquote(&d.inner, in.quoted), yield) {
 			return false
 		}
 	}
 	return true
 }
+
+func (r *stringReader) isMessage() bool {
+	return !r.isName && namesMessage(r.name) && (r.depth == 1 || string(r.outermost) == "body")
+}
+
+func (r *stringReader) isShippersMessage() bool {
+	return !r.isName && r.depth == 1 && namesShippersMessage(r.name)
+}
+
+// MessageNames are those of namesMessage.
+var MessageNames = []string{"line", "body", "message", "log"}
 
 func namesShippersMessage(name []byte) bool {
 	return string(name) == "message" || string(name) == "log"

@@ -1,6 +1,8 @@
 package logline
 
 import (
+	"bytes"
+	"slices"
 	"strings"
 	"time"
 
@@ -86,10 +88,20 @@ func (p *Picker) Offer(name, value []byte) {
 			if best := &p.Values[w.field]; best.JSON == nil || w.rank <= best.rank {
 				*best = Value{value, w.rank}
 			}
-		case p.Time.IsZero() || w.rank <= p.timeRank:
-			if at := parseTime(jsonscan.TextOf(value)); !at.IsZero() {
-				p.Time, p.timeRank = at, w.rank
-			}
+		default:
+			p.offerTime(w, value)
+		}
+	}
+}
+
+func (p *Picker) offerTime(w *wantedName, value []byte) {
+	rank := 2 * w.rank
+	if w.name == "time" && bytes.IndexByte(value, ':') < 0 {
+		rank = 2*slices.Index(TimeNames, "ts") + 1 // Loggers also give that name to a duration, which can look like seconds since 1970.
+	}
+	if p.Time.IsZero() || rank <= p.timeRank {
+		if at := parseTime(jsonscan.TextOf(value)); !at.IsZero() {
+			p.Time, p.timeRank = at, rank
 		}
 	}
 }

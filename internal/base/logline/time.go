@@ -11,7 +11,14 @@ import (
 )
 
 // TimeNames are where JSON loggers and shippers put a record's time.
-var TimeNames = []string{"@timestamp", "time", "timestamp", "ts", "_time", "date"}
+// Stored indexes have times, so a new name goes last, where it changes only lines that had none.
+var TimeNames = []string{"@timestamp", "time", "timestamp", "ts", "_time", "date", "@t", "__REALTIME_TIMESTAMP", "t.$date", "Timestamp", "datetime", "asctime"}
+
+// ZoneOffsets has the names of zones that PostgreSQL and others write. It lacks those with two meanings, such as CST, PST and IST.
+var ZoneOffsets = map[string]string{
+	"GMT": "+00", "WET": "+00", "WEST": "+01", "BST": "+01", "CET": "+01", "CEST": "+02", "EET": "+02", "EEST": "+03", "MSK": "+03", "JST": "+09", "KST": "+09",
+	"AEST": "+10", "AEDT": "+11", "EDT": "-04", "EST": "-05", "MDT": "-06", "MST": "-07", "PDT": "-07",
+}
 
 // laxLayouts are what loggers write in place of RFC 3339. Each may have a fraction of a second.
 var laxLayouts = []string{"2006-01-02T15:04:05Z07:00", "2006-01-02T15:04:05", "2006-01-02T15:04:05Z0700", "2006-01-02T15:04:05Z07"}
@@ -42,6 +49,11 @@ func parseTime(text []byte) (at time.Time) {
 	}
 	if at.UnmarshalText(text) == nil {
 		return at
+	}
+	if space := bytes.LastIndexByte(text, ' '); space > dateBytes && !bytes.ContainsAny(text[dateBytes:], "+-") {
+		if offset, known := ZoneOffsets[string(text[space+1:])]; known {
+			text = append(text[:space:space], offset...)
+		}
 	}
 	date, clock := strings.ReplaceAll(string(text[:dateBytes]), "/", "-"), strings.ToUpper(strings.ReplaceAll(string(text[dateBytes+1:]), " ", ""))
 	if clock = strings.TrimSuffix(clock, "UTC"); strings.ContainsAny(clock, "+-") {

@@ -19,6 +19,9 @@ type searchEndJSON struct {
 	// These count within one answer, and go with Done and Next.
 	ReadBytes    *int64 `json:"read_bytes,omitempty"`
 	SkippedBytes *int64 `json:"skipped_bytes,omitempty"`
+	// These go with any end.
+	UntimedLines  int64 `json:"untimed_lines,omitempty"`
+	WithinContext bool  `json:"within_context,omitempty"`
 }
 
 type searchErrorJSON struct {
@@ -37,7 +40,7 @@ func (x *exchange) search() error {
 	out := &matchStream{x: x, cursor: query.After, checkpoints: x.query.Has("checkpoints")}
 	defer out.stop()
 	outcome, err := x.Searches.Search(x.ctx, query, out)
-	end := searchEndJSON{Done: outcome.Done, ReadBytes: &outcome.ReadBytes, SkippedBytes: &outcome.SkippedBytes}
+	end := searchEndJSON{Done: outcome.Done, ReadBytes: &outcome.ReadBytes, SkippedBytes: &outcome.SkippedBytes, UntimedLines: outcome.UntimedLines, WithinContext: out.cursor.IsWithinContext()}
 	switch {
 	case !x.answering:
 		return err
@@ -55,7 +58,7 @@ func (x *exchange) search() error {
 	if x.query.Has("unbroken") { // A browser drops what it has not yet read of a broken answer.
 		err = nil
 	}
-	return errors.Join(err, out.end(searchEndJSON{Error: failure}))
+	return errors.Join(err, out.end(searchEndJSON{Error: failure, UntimedLines: end.UntimedLines, WithinContext: end.WithinContext}))
 }
 
 func (x *exchange) searchQuery() (q search.Query, err error) {

@@ -70,7 +70,11 @@ func appendMatch(record []byte, m search.Match) []byte {
 func (s *matchStream) Match(record []byte) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.pending, s.nextCheckpoint = append(s.pending, record...), (time.Time{}); len(s.pending) >= matchBatchBytes {
+	if s.nextCheckpoint = (time.Time{}); len(record) >= matchBatchBytes { // A copy would be kept, and no limit counts it.
+		if s.flush() == nil {
+			_, s.err = flushing{s.x.w}.Write(record)
+		}
+	} else if s.pending = append(s.pending, record...); len(s.pending) >= matchBatchBytes {
 		return s.flush()
 	}
 	return s.err
@@ -79,7 +83,7 @@ func (s *matchStream) Match(record []byte) error {
 func (s *matchStream) Passed(cursor search.Cursor) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.cursor = cursor; s.checkpoints && time.Now().After(s.nextCheckpoint) {
+	if s.cursor = cursor; s.checkpoints && !cursor.IsWithinContext() && time.Now().After(s.nextCheckpoint) {
 		s.pending = append(s.pending, `{"checkpoint":"`+cursor.String()+"\"}\n"...)
 		s.nextCheckpoint = time.Now().Add(time.Second)
 	}

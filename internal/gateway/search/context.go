@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 
 	"fernhill.example/quarry/internal/base/lineindex"
@@ -20,8 +21,10 @@ type surroundings struct {
 	// segment only opens the text.
 	segment *segment
 	sieve   sieve
-	// The lines before shown have been reported, or are not wanted.
-	shown int64
+	// The lines before shown have been reported, or are not wanted. Those from there to owedTo belong behind the last match.
+	shown, owedTo int64
+	// unread is the last failure of ReadAt.
+	unread error
 
 	blocks [cachedBlocks]struct {
 		end  int64
@@ -36,38 +39,66 @@ type surroundings struct {
 func (r *search) surroundingsOf(s *segment) *surroundings {
 	if r.around == nil || r.around.segment.source != s.source || r.around.segment.lateFormat != s.lateFormat {
 		reader := &segment{search: r, source: s.source, lateFormat: s.lateFormat, limit: s.source.size}
-		r.around = &surroundings{segment: reader, sieve: reader.newSieve(), shown: s.source.stop.within.Offset}
+		r.around = &surroundings{segment: reader, sieve: reader.newSieve(), shown: s.source.stop.within.Offset, owedTo: s.source.stop.owedTo}
 	}
 	return r.around
 }
 
+func (a *surroundings) cursor() Cursor {
+	c := a.segment.source.cursor(a.shown)
+	if a.owedTo > a.shown {
+		c.owedTo = a.owedTo
+	}
+	return c
+}
+
 // from returns some of the text at an offset, or none at its end.
-func (a *surroundings) from(offset int64) (_ []byte, err error) {
-	defer a.segment.core.leave(a.segment.search)
-	for wanted := offset / blockBytes; ; a.next++ {
-		if b := &a.blocks[wanted%cachedBlocks]; b.end == wanted+1 {
-			return b.text[min(offset%blockBytes, int64(len(b.text))):], nil
+func (a *surroundings) from(offset int64) ([]byte, error) {
+	wanted := offset / blockBytes
+	b := &a.blocks[wanted%cachedBlocks]
+	if b.end != wanted+1 {
+		if err := a.load(wanted); err != nil {
+			a.text = nil
+			return nil, err
 		}
+	}
+	return b.text[min(offset%blockBytes, int64(len(b.text))):], nil
+}
+
+// load reads a block into the cache.
+func (a *surroundings) load(wanted int64) (err error) {
+	r := a.segment.search
+	a.segment.core.leave(r)
+	if err := r.own.need(r.ctx, forSurroundings, (cachedBlocks+1)*blockBytes+MaxLineBytes+a.segment.decoderBytes()+r.pattern.MemoryBytes(MaxLineBytes)); err != nil {
+		return err
+	}
+	defer a.segment.core.leave(r)
+	for ; a.blocks[wanted%cachedBlocks].end != wanted+1; a.next++ {
 		if a.text == nil || a.next > wanted || a.next < wanted && a.segment.format() == nil {
 			if a.text, err = a.segment.openText(wanted * blockBytes); err != nil {
-				return nil, err
+				return err
 			}
 			a.next = wanted
 		}
 		b := &a.blocks[a.next%cachedBlocks]
 		buffer := bytes.NewBuffer(b.text[:0])
 		buffer.Grow(blockBytes + bytes.MinRead)
+		b.end = 0
 		if _, err := buffer.ReadFrom(io.LimitReader(a.text, blockBytes)); err != nil {
-			return nil, err
+			return err
 		}
 		b.end, b.text = a.next+1, buffer.Bytes()
 	}
+	return nil
 }
 
 // ReadAt may read less than it is asked for.
 func (a *surroundings) ReadAt(buffer []byte, offset int64) (int, error) {
 	text, err := a.from(offset)
-	if len(text) == 0 && err == nil {
+	if err == nil {
+		err = a.segment.core.pace(a.segment.search)
+	}
+	if a.unread = cmp.Or(a.unread, err); len(text) == 0 && err == nil {
 		err = io.EOF
 	}
 	return copy(buffer, text), err
@@ -115,6 +146,7 @@ func (a *surroundings) back(offset, lines int64) (int64, error) {
 
 // ahead returns the end of the lines that follow a match, up to the next match. Behind the last one of a file, any line is context.
 func (a *surroundings) ahead(f found, lines int64, isLast bool) (int64, error) {
+	defer a.segment.core.leave(a.segment.search)
 	_, end, err := a.lineAt(f.offset)
 	for ; lines > 0 && err == nil; lines-- {
 		m, next, err := a.lineAt(end)
@@ -130,17 +162,18 @@ func (a *surroundings) ahead(f found, lines int64, isLast bool) (int64, error) {
 }
 
 func (a *surroundings) matches(m Match, next int64) (passes bool, err error) {
-	var at int64
-	switch {
-	case m.Offset >= a.segment.source.to:
+	if m.Offset >= a.segment.source.to {
 		return false, nil
-	case m.Length <= MaxLineBytes:
+	} else if err := a.segment.core.pace(a.segment.search); err != nil {
+		return false, err
+	}
+	var at int64
+	if m.Length <= MaxLineBytes {
 		at, passes = a.sieve.judge(m.Line)
-	default:
-		defer a.segment.core.leave(a.segment.search)
+	} else {
 		at, passes, err = a.sieve.judgeLong(m.Line, io.NewSectionReader(a, m.Offset, m.Length), a.segment.borrowLongLine)
 	}
-	return passes && a.sieve.inPeriod(lineindex.TimesAt(at), files.Range{From: m.Offset, To: next}), err
+	return passes && a.sieve.inPeriod(lineindex.TimesAt(at), files.Range{From: m.Offset, To: next}), cmp.Or(err, a.unread, a.sieve.pattern.Err())
 }
 
 // around returns the lines that are to be shown for a match. They have been read once, so that a failure seldom comes between them.
@@ -160,16 +193,40 @@ func (a *surroundings) around(f found, q Query) (lines files.Range, err error) {
 // show reports a match with the lines around it. It tells a failure of the file from one of the sink.
 func (a *surroundings) show(f found, q Query, sink Sink) (failure, err error) {
 	lines, failure := a.around(f, q)
-	var record []byte
-	for offset := lines.From; offset < lines.To && failure == nil && err == nil; {
-		var m Match
-		if m, offset, failure = a.lineAt(offset); failure == nil {
-			m.Context, m.Apart = m.Offset != f.offset, a.shown > 0 && m.Offset > a.shown
-			if record, a.shown = q.Encode(record[:0], m), offset; !m.Context {
-				a.segment.source.reported++
-			}
-			err = sink.Match(record)
-		}
+	if failure != nil {
+		return failure, nil
+	}
+	return a.send(lines, f.offset, q, sink)
+}
+
+// showOwed reports the rest of the context within which an earlier answer has ended.
+func (a *surroundings) showOwed(q Query, sink Sink) (failure, err error) {
+	if a.owedTo <= a.shown {
+		return nil, nil
+	}
+	if failure, err = a.send(files.Range{From: a.shown, To: a.owedTo}, -1, q, sink); failure == nil && err == nil {
+		err = sink.Passed(a.cursor())
 	}
 	return failure, err
+}
+
+// send reports some lines, of which all but the one at an offset are context.
+func (a *surroundings) send(lines files.Range, match int64, q Query, sink Sink) (failure, err error) {
+	var record []byte
+	for offset := lines.From; offset < lines.To && err == nil; {
+		m, next, failure := a.lineAt(offset)
+		if failure = cmp.Or(failure, a.segment.search.needRecord(m.Length)); failure != nil {
+			return failure, nil
+		} else if next == offset { // Only a forged cursor reaches beyond the text.
+			a.owedTo = 0
+			break
+		}
+		m.Context, m.Apart = m.Offset != match, a.shown > 0 && m.Offset > a.shown
+		if record, a.shown, offset = q.Encode(record[:0], m), next, next; !m.Context {
+			a.segment.source.reported++
+			a.owedTo = lines.To
+		}
+		err = sink.Match(record)
+	}
+	return nil, err
 }

@@ -15,11 +15,13 @@ const (
 	heavyReadBytes = 128 << 10
 	// Shorter rests than leastRest are saved up, since no timer is that exact.
 	leastRest, longestRest = time.Millisecond, 5 * time.Second
+	// turn is how long a core is kept without a read.
+	turn = 5 * time.Millisecond
 )
 
 func (s *Service) restPerWork() float64 { return float64(s.files.WritesPerSecond()) / halvingWrites }
 
-// core is the right to compute. A segment gives it up before each read, so keys take turns window by window.
+// core is the right to compute, for one goroutine. That gives it up before each read, and by the clock in between, so keys take turns.
 type core struct {
 	claim       flow.Claim
 	since, owed time.Duration
@@ -32,6 +34,15 @@ func (c *core) take(r *search) (err error) {
 	}
 	c.since = r.rt.Elapsed()
 	return err
+}
+
+// pace takes a core, or lets others have it first if its turn is over.
+func (c *core) pace(r *search) error {
+	if err := r.ctx.Err(); err != nil || c.claim.Held() > 0 && r.rt.Elapsed()-c.since < turn {
+		return err
+	}
+	c.leave(r)
+	return c.take(r)
 }
 
 // leave rests first, so that no other search takes the time which is meant for writes.

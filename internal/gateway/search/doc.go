@@ -3,6 +3,7 @@
 //	query.go    is what a search takes and gives
 //	walk.go     lists the files, and keeps track of those that are renamed meanwhile
 //	trail.go    is what a cursor says of them
+//	copies.go   finds the copies of logs that are rotated meanwhile
 //	sources.go  opens a few ahead
 //	source.go   is one of them, in one version
 //	filter.go   is what a line must have
@@ -13,9 +14,12 @@
 //	context.go  reads the lines around a match
 //	newest.go   takes the place of search.go's order if the newest lines are to come first
 //	shortlist.go keeps those
+//	newest_place.go is their cursor
+//	undecodable.go names the files that their rounds pass over
 //	peers.go    shares plans and segments with the other gateways
 //	help.go     does theirs
 //	core.go     shares the cores between keys, and leaves them to writes
+//	memory.go   charges what a search holds
 //
 // # Envelopes
 //
@@ -26,6 +30,7 @@
 //     string that has an escape. If the message is itself a JSON object, its message or log is a text too.
 //   - Each is decoded and cut into lines, so ^, $ and \b work as in the application's own file. A line of 8 MiB or
 //     more has no texts.
+//   - If its message is a JSON object, it has the fields of that too.
 //
 // # Other gateways
 //

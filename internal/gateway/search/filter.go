@@ -2,7 +2,9 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"iter"
 	"strings"
@@ -27,15 +29,25 @@ type filter struct {
 	need lineindex.Need
 }
 
-func (s *Service) newFilter(q Query) (_ *filter, err error) {
-	pattern, known := s.patterns.Get(q.Pattern)
-	if !known {
-		text := strings.Clone(q.Pattern) // That of a share lies in its message.
-		if pattern, err = match.Compile(text); err != nil {
-			return nil, err
-		}
-		s.patterns.Add(text, pattern)
+func (r *search) compile() (*match.Pattern, error) {
+	if pattern, known := r.patterns.Get(r.Pattern); known {
+		return pattern, nil
 	}
+	var c core
+	if err := c.take(r); err != nil {
+		return nil, err
+	}
+	defer c.leave(r)
+	text := strings.Clone(r.Pattern) // That of a share lies in its message.
+	pattern, err := match.Compile(text)
+	if err = cmp.Or(err, input.RefuseGNUSyntax(text)); err != nil {
+		return nil, fmt.Errorf("%w: %w", files.ErrInvalid, err)
+	}
+	r.patterns.Add(text, pattern)
+	return pattern, nil
+}
+
+func newFilter(q Query, pattern *match.Pattern) *filter {
 	f := &filter{pattern: pattern, invert: q.Invert, fields: q.Fields, events: files.Always}
 	if q.ByEvent {
 		f.events = q.Period
@@ -46,7 +58,8 @@ func (s *Service) newFilter(q Query) (_ *filter, err error) {
 	for _, field := range q.Fields {
 		f.need = f.need.And(lineindex.NeedOfValue(field.Value))
 	}
-	return f, input.RefuseGNUSyntax(q.Pattern)
+	f.need.Times = f.byEvent() || q.Newest
+	return f
 }
 
 func (f *filter) byEvent() bool { return f.events != files.Always }
@@ -69,8 +82,11 @@ type sieve struct {
 	committed files.Range
 }
 
-func (f *filter) sieveFor(s *source) sieve {
-	v := sieve{filter: f, committed: files.Range{From: s.Span.From, To: min(s.Span.To, s.size)}}
+// sieveFor takes the goroutine's core. Whoever has it judge a line must look at the pattern's Err, and leave the core.
+func (r *search) sieveFor(s *source, c *core) sieve {
+	f := *r.filter
+	f.pattern = f.pattern.Paced(func() error { return cmp.Or(s.ctx.Err(), c.pace(r)) })
+	v := sieve{filter: &f, committed: s.committed()}
 	if f.readsRecords {
 		v.records = logline.NewRecordReader(f.fields...)
 	}
@@ -87,7 +103,7 @@ func (v sieve) read(line []byte) (at int64, hasFields bool) {
 
 // judge is read for a line that the pattern has not seen yet.
 func (v sieve) judge(line []byte) (at int64, passes bool) {
-	if v.pattern.MatchesLine(line) == v.invert {
+	if v.invert && !v.pattern.IsOtherLine(line) || !v.invert && !v.pattern.MatchesLine(line) {
 		return logline.NoTime, false
 	}
 	return v.read(line)
@@ -106,11 +122,12 @@ func (v sieve) judgeLong(start []byte, line io.Reader, borrow lender) (at int64,
 		defer giveBack()
 		if count, _ := io.ReadFull(line, buffer); count < len(buffer) {
 			at, passes = v.judge(buffer[:count])
-			return at, passes, nil
+			return at, passes, v.pattern.Err()
 		}
 		line = io.MultiReader(bytes.NewReader(buffer), line)
 	}
-	return logline.NoTime, len(v.fields) == 0 && v.pattern.MatchesStream(line) != v.invert, nil
+	passes = len(v.fields) == 0 && v.pattern.MatchesStream(line) != v.invert
+	return logline.NoTime, passes, v.pattern.Err()
 }
 
 // inPeriod reports whether some lines, which lie in a range with their ends, may be of the period.

@@ -30,12 +30,14 @@ func (s *Service) help(ctx context.Context, share *Share) (*ShareDone, error) {
 		share.Scan != nil && share.Limit-share.From > segmentBytes+MaxLineBytes || len(share.Extents) > mostSharedExtents || !catalog.ExtentsWellFormed(share.Extents) {
 		return nil, errUnfitShare
 	}
-	f, err := s.newFilter(q)
+	key := flow.Key(share.FlowKey)
+	r := s.newSearch(keyring.CountingAs(ctx, key), q)
+	defer r.own.claim.Release()
+	pattern, err := r.compile()
 	if err != nil {
 		return nil, err
 	}
-	key := flow.Key(share.FlowKey)
-	r := &search{Service: s, Query: q, ctx: keyring.CountingAs(ctx, key), filter: f}
+	r.filter = newFilter(q, pattern)
 	file := &source{Snapshot: s.files.Borrow(share.Extents, share.Limit, files.Range{From: share.CommittedFrom, To: share.CommittedTo}), size: share.Limit, ctx: r.ctx}
 	part := &segment{search: r, source: file, from: share.From, to: share.To, limit: share.Limit, first: share.Scan.GetFirst(), final: share.Scan.GetFinal(), cut: share.Scan.GetCut()}
 	bytes := part.memoryBytes()
@@ -55,6 +57,7 @@ func (s *Service) help(ctx context.Context, share *Share) (*ShareDone, error) {
 	for _, p := range spans {
 		done.Spans = append(done.Spans, p.From, p.To, p.limit)
 	}
+	done.UntimedLines = s.peers.tellable(file.untimed.Load())
 	return done, err
 }
 
@@ -66,7 +69,7 @@ func (s *segment) scanForOther() (*ShareDone, error) {
 	} else if !ended || len(s.lines)+len(s.found)*bytesPerFound > sharedLineBytes {
 		return &ShareDone{Outcome: ShareOutcome_SHARE_OUTCOME_DENSE}, nil
 	}
-	done, lines := &ShareDone{Outcome: ShareOutcome_SHARE_OUTCOME_DONE, Passed: s.passed}, append([]byte(nil), s.lines...)
+	done, lines := &ShareDone{Outcome: ShareOutcome_SHARE_OUTCOME_DONE, Passed: s.passed, UntimedLines: s.search.peers.tellable(s.untimed)}, append([]byte(nil), s.lines...)
 	for _, f := range s.found {
 		done.Lines = append(done.Lines, &ShareLine{Offset: f.offset, Text: lines[f.from:f.to]})
 	}

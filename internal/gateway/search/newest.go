@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/lineindex"
 	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/task"
@@ -20,8 +19,8 @@ import (
 // each from the newest on, and leaves out all that cannot beat the lines it has.
 
 const (
-	// A round sorts so many files at once.
-	filesInBatch = 1 << 16
+	// A round sorts as many files at once as fit into batchBytes.
+	batchBytes, candidateBytes = 16 << 20, 256
 	// It scans a few files at once, and a few spans of each.
 	filesAtOnce, spansAtOnce = 4, 4
 )
@@ -36,29 +35,35 @@ type candidate struct {
 type round struct {
 	*search
 	shortlist
-	// own is the memory that the search has for one segment.
-	own *flow.Limit
+	// met sums up the files that the first round has met too.
+	met census
+	// doubted says that a file has lost its lines between the walk and its scan.
+	doubted atomic.Bool
+	// passedNew says that a file which the first round did not know has lines that rank as reported, but perhaps only because they were copied.
+	passedNew atomic.Bool
+}
+
+func (r *search) newRound(most int64) *round {
+	return &round{search: r, shortlist: shortlist{before: r.newest.before, most: int(min(most, mostShortlisted))}}
 }
 
 func (r *search) reportNewest(sink Sink) (done bool, err error) {
 	for left := r.Limit; left > 0; {
-		o := &round{search: r, own: flow.NewSemaphore(r.rt, 1), shortlist: shortlist{before: r.newest.before, most: int(min(left, mostShortlisted))}}
-		if err := o.run(); err != nil {
-			if file, ok := errors.AsType[*FileError](err); ok {
-				return false, r.newest.skipping(file)
-			}
+		o, err := r.runRound(left)
+		if err != nil {
 			return false, err
 		}
 		for _, line := range o.sorted() {
 			if err := sink.Match(line.record); err != nil {
 				return false, err
 			}
-			r.newest.before, left = line.rank, left-1
+			if r.newest.before, left = line.rank, left-1; line.untimed && !r.byEvent() {
+				r.untimedLines.Add(1)
+			}
 		}
 		if err := sink.Passed(r.newest.cursor()); err != nil || !o.full {
 			return err == nil, err
 		}
-		r.sources = sources{}
 		if left > 0 {
 			if err := r.sources.begin(r); err != nil {
 				return false, err
@@ -66,6 +71,31 @@ func (r *search) reportNewest(sink Sink) (done bool, err error) {
 		}
 	}
 	return false, nil
+}
+
+// runRound needs the sources to have begun. A file's failure comes with the cursor that leaves it out.
+func (r *search) runRound(most int64) (o *round, err error) {
+	if r.newest.naming == namingBegun {
+		if err = r.nameUndecodable(); err == nil {
+			r.newest.naming, r.newest.namedUpTo = namingDone, ""
+			err = r.sources.begin(r)
+		} else if errors.Is(err, ErrUndecodable) {
+			return nil, err
+		}
+	}
+	if err == nil {
+		o = r.newRound(most)
+		err = o.run()
+	}
+	if errors.Is(err, ErrUndecodable) && r.File == 0 {
+		if first := r.nameUndecodable(); errors.Is(first, ErrUndecodable) {
+			return nil, first
+		}
+	}
+	if file, ok := errors.AsType[*FileError](err); ok {
+		err = r.newest.skipping(file)
+	}
+	return o, err
 }
 
 func (o *round) run() error {
@@ -77,26 +107,53 @@ func (o *round) run() error {
 		if err != nil {
 			return err
 		}
+		if o.doubted.Swap(false) {
+			o.sources.seen.doubted, o.sources.seen.grown = true, true
+		}
 	}
-	if o.sources.lostTrack { // Any file may have the newest line.
+	// Any file may have the newest line. And a copy's lines take their rank from the copy, so they can pass the cursor.
+	if o.sources.end.lost || o.passedNew.Load() && o.met.sum != o.newest.first.sum {
 		return ErrIncomplete
+	}
+	if !o.newest.first.isTaken() {
+		o.newest.first = o.met
 	}
 	return keyring.From(o.ctx).Check(o.ctx)
 }
 
 func (o *round) nextBatch() (batch []candidate, _ error) {
-	for len(batch) < filesInBatch {
+	for bytes := int64(0); bytes < batchBytes; {
 		s := o.sources.next(mostSegments)
 		if s == nil {
 			break
 		}
-		if o.skippedBytes.Add(s.length()); len(o.newestFirst(s, s.spans)) > 0 {
-			batch = append(batch, candidate{s.stop, bestOf(s, s.spans[0])})
-		}
 		s.Close()
+		o.enterInCensus(s)
+		o.untimedLines.Add(s.untimed.Load())
+		if o.skippedBytes.Add(s.length()); len(o.newestFirst(s, s.spans)) > 0 {
+			at := s.stop
+			if at.file != 0 {
+				at.file, at.rewriteVersion = s.Info.File, s.Info.RewriteVersion
+			}
+			batch, bytes = append(batch, candidate{at, bestOf(s, s.spans[0])}), bytes+candidateBytes+int64(len(at.name))
+		}
+		if err := o.own.need(o.ctx, forBatch, bytes); err != nil {
+			return nil, err
+		}
 	}
 	slices.SortFunc(batch, func(a, b candidate) int { return b.best.compare(a.best) })
 	return batch, o.sources.err
+}
+
+// enterInCensus counts a file, unless it is newer than all that the first round's first walk has met.
+func (o *round) enterInCensus(s *source) {
+	bounds := o.newest.first
+	if !bounds.isTaken() && o.sources.seen.looks > 0 {
+		bounds = o.met
+	}
+	if !bounds.precedes(s.Info.File) && !s.stop.repeats {
+		o.met.add(s.Info.File, s.Info.RewriteVersion)
+	}
 }
 
 // bestOf returns the rank that no line of a span exceeds.
@@ -111,7 +168,8 @@ func bestOf(s *source, p span) rank {
 // newestFirst sorts spans in place, and leaves out those that earlier rounds have reported.
 func (o *round) newestFirst(s *source, spans []span) []span {
 	spans = slices.DeleteFunc(spans, func(p span) bool {
-		return p.times.First > o.before.At && (!p.times.Untimed || p.written.First*int64(time.Second) > o.before.At)
+		reported := p.times.First > o.before.At && (!p.times.Untimed || p.written.First*int64(time.Second) > o.before.At)
+		return reported && (!p.times.Untimed || !o.newest.first.precedes(s.Info.File))
 	})
 	slices.SortFunc(spans, func(a, b span) int { return bestOf(s, b).compare(bestOf(s, a)) })
 	return spans
@@ -122,14 +180,21 @@ func (o *round) scanFile(c candidate) error {
 		return nil
 	}
 	s, err := o.open(c.at)
-	if s == nil {
+	if err == nil && c.at.hasLost(s) {
+		o.doubted.Store(true)
+	}
+	if o.newest.passesOver(err) {
+		return nil
+	} else if s == nil {
 		return err
 	}
 	defer s.Close()
+	s.untimed.Store(0) // The walk has counted those.
+	defer func() { o.untimedLines.Add(s.untimed.Load()) }()
 	if err = o.findFormatFirst(s); err == nil {
 		err = each(o.rt, o.newestFirst(s, s.spans), spansAtOnce, func(p span) error { return o.scanChunk(s, p) })
 	}
-	if err != nil {
+	if err != nil && !o.newest.passesOver(err) {
 		return &FileError{Key: s.key, Cause: err}
 	}
 	return nil
@@ -160,21 +225,19 @@ func (o *round) scanChunk(s *source, chunk span) error {
 	return err
 }
 
-func (o *round) scanSegment(s *segment) (err error) {
-	memory, spare := o.aheadMemory.TryAcquire(keyring.From(o.ctx).FlowKey(), s.memoryBytes())
-	if !spare {
-		if memory, err = o.own.Acquire(o.ctx, flow.NoKey, 1); err != nil {
-			return err
-		}
+func (o *round) scanSegment(s *segment) error {
+	memory, err := o.borrow(forSegment, s.memoryBytes())
+	if err != nil {
+		return err
 	}
 	defer memory.Release()
 	defer s.releaseBuffers()
 	s.mayRank = o.mayRank
 	for ended := false; !ended && err == nil; {
-		if ended, err = s.scanOn(); err == nil {
-			err = o.offerAll(s)
-		}
+		ended, err = s.scanOn()
+		err = cmp.Or(o.offerAll(s), err) // The lines before a damage count, as in any other order.
 	}
+	o.untimedLines.Add(s.untimed)
 	o.readBytes.Add(s.length())
 	o.skippedBytes.Add(-s.length())
 	return err
@@ -183,22 +246,33 @@ func (o *round) scanSegment(s *segment) (err error) {
 // offerAll ranks a line without a time of its own by the second in which its end was committed.
 func (o *round) offerAll(s *segment) error {
 	var ends []int64
+	bytes, longest := int64(len(s.lines)), int64(0)
 	for _, f := range s.found {
+		if longest = max(longest, f.length); f.length > longestEncoded {
+			bytes += encodingGrowth * int64(f.to-f.from)
+		}
 		if f.at == logline.NoTime && s.format() == nil {
 			ends = append(ends, min(f.offset+f.length, s.source.size-1))
 		} else if f.at == logline.NoTime {
 			ends = append(ends, s.source.size-1)
 		}
 	}
+	if err := cmp.Or(o.own.need(o.ctx, forShortlist, o.bytesWith(len(s.found), bytes)), o.needRecord(longest)); err != nil {
+		return err
+	}
 	seconds, err := s.source.SecondsAt(s.source.ctx, ends)
 	if err != nil {
 		return err
 	}
 	for _, f := range s.found {
-		if f.at == logline.NoTime {
+		untimed := f.at == logline.NoTime
+		if untimed {
 			f.at, seconds = seconds[0]*int64(time.Second), seconds[1:]
 		}
-		o.offer(rank{f.at, s.source.Info.File, f.offset, s.source.Origin}, func() []byte { return slices.Clone(s.record(f)) })
+		if (f.at == o.before.At || untimed && f.at > o.before.At) && o.newest.first.precedes(s.source.Info.File) {
+			o.passedNew.Store(true)
+		}
+		o.offer(rank{f.at, s.source.Info.File, f.offset, s.source.Origin}, untimed && f.mayBeRecord, func() []byte { return slices.Clone(s.record(f)) })
 	}
 	return nil
 }

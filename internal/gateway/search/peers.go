@@ -7,6 +7,7 @@ import (
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/lineindex"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -60,8 +61,11 @@ func (s *Service) Cooperate(self string, mux rpc.Mux, network rpc.Network, curre
 }
 
 // helpers returns the gateways that a search may ask. Each search begins elsewhere among them.
-func (s *Service) helpers() (nodes []*roster.Node) {
+func (s *Service) helpers(f *filter) (nodes []*roster.Node) {
 	if s.peers == nil {
+		return nil
+	}
+	if (f.readsRecords || f.invert) && !s.peers.roster().Allows(protocol.SecondIndexEdition) { // Some would judge lines otherwise.
 		return nil
 	}
 	all := s.peers.roster().WithRole(config.Gateway)
@@ -71,6 +75,14 @@ func (s *Service) helpers() (nodes []*roster.Node) {
 		}
 	}
 	return nodes
+}
+
+// tellable leaves a count out of an answer that an older gateway may get.
+func (p *peers) tellable(untimedLines int64) int64 {
+	if !p.roster().Allows(protocol.SecondIndexEdition) {
+		return 0
+	}
+	return untimedLines
 }
 
 // leastBusy returns nil for this gateway.
@@ -104,7 +116,7 @@ func (p *peers) begin(helper *roster.Node) (end func()) {
 
 // ask completes a share, and returns nil unless it was done.
 func (r *search) ask(helper *roster.Node, s *source, share *Share) *ShareDone {
-	committed := r.sieveFor(s).committed
+	committed := s.committed()
 	share.FlowKey, share.Pattern, share.Invert = string(keyring.From(r.ctx).FlowKey()), r.Pattern, r.Invert
 	share.Since, share.Until, share.CommittedFrom, share.CommittedTo = r.events.Since, r.events.Until, committed.From, committed.To
 	for _, field := range r.Fields {
@@ -167,6 +179,7 @@ func (r *search) planAnywhere(s *source) ([]span, error) {
 			for rest := done.Spans; len(rest) >= 3; rest = rest[3:] {
 				spans = append(spans, span{Range: files.Range{From: rest[0], To: rest[1]}, limit: rest[2]})
 			}
+			s.untimed.Add(done.UntimedLines)
 			return spans, nil
 		}
 	}
@@ -194,6 +207,6 @@ func (s *segment) scanElsewhere() bool {
 	for _, line := range done.GetLines() {
 		s.keep(Match{Key: s.key, Offset: line.Offset, Line: line.Text, Length: int64(len(line.Text))}, 0)
 	}
-	s.passed = done.GetPassed()
+	s.passed, s.untimed = done.GetPassed(), done.GetUntimedLines()
 	return done != nil
 }

@@ -292,7 +292,9 @@ type ShareDone struct {
 	Spans []int64      `protobuf:"varint,2,rep,packed,name=spans,proto3" json:"spans,omitempty"`
 	Lines []*ShareLine `protobuf:"bytes,3,rep,name=lines,proto3" json:"lines,omitempty"`
 	// The start of the first line that a scan has left, or zero if that is unknown.
-	Passed        int64 `protobuf:"varint,4,opt,name=passed,proto3" json:"passed,omitempty"`
+	Passed int64 `protobuf:"varint,4,opt,name=passed,proto3" json:"passed,omitempty"`
+	// As in an Outcome. It needs protocol.SecondIndexEdition.
+	UntimedLines  int64 `protobuf:"varint,1240,opt,name=untimed_lines,json=untimedLines,proto3" json:"untimed_lines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -351,6 +353,13 @@ func (x *ShareDone) GetLines() []*ShareLine {
 func (x *ShareDone) GetPassed() int64 {
 	if x != nil {
 		return x.Passed
+	}
+	return 0
+}
+
+func (x *ShareDone) GetUntimedLines() int64 {
+	if x != nil {
+		return x.UntimedLines
 	}
 	return 0
 }
@@ -430,12 +439,13 @@ const file_internal_gateway_search_peers_proto_rawDesc = "" +
 	"\tShareScan\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\bR\x05first\x12\x14\n" +
 	"\x05final\x18\x02 \x01(\bR\x05final\x12\x10\n" +
-	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xa0\x01\n" +
+	"\x03cut\x18\x03 \x01(\bR\x03cut\"\xc6\x01\n" +
 	"\tShareDone\x125\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x1b.quarry.search.ShareOutcomeR\aoutcome\x12\x14\n" +
 	"\x05spans\x18\x02 \x03(\x03R\x05spans\x12.\n" +
 	"\x05lines\x18\x03 \x03(\v2\x18.quarry.search.ShareLineR\x05lines\x12\x16\n" +
-	"\x06passed\x18\x04 \x01(\x03R\x06passed\"7\n" +
+	"\x06passed\x18\x04 \x01(\x03R\x06passed\x12$\n" +
+	"\runtimed_lines\x18\xd8\t \x01(\x03R\funtimedLines\"7\n" +
 	"\tShareLine\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x12\n" +
 	"\x04text\x18\x02 \x01(\fR\x04text*q\n" +

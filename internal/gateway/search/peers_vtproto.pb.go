@@ -96,6 +96,7 @@ func (m *ShareDone) CloneVT() *ShareDone {
 	r := new(ShareDone)
 	r.Outcome = m.Outcome
 	r.Passed = m.Passed
+	r.UntimedLines = m.UntimedLines
 	if rhs := m.Spans; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -293,6 +294,9 @@ func (this *ShareDone) EqualVT(that *ShareDone) bool {
 		}
 	}
 	if this.Passed != that.Passed {
+		return false
+	}
+	if this.UntimedLines != that.UntimedLines {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -570,6 +574,13 @@ func (m *ShareDone) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UntimedLines != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UntimedLines))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0xc0
+	}
 	if m.Passed != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Passed))
 		i--
@@ -774,6 +785,9 @@ func (m *ShareDone) SizeVT() (n int) {
 	}
 	if m.Passed != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Passed))
+	}
+	if m.UntimedLines != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UntimedLines))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1468,6 +1482,25 @@ func (m *ShareDone) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Passed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntimedLines", wireType)
+			}
+			m.UntimedLines = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntimedLines |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2278,6 +2311,25 @@ func (m *ShareDone) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Passed |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UntimedLines", wireType)
+			}
+			m.UntimedLines = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UntimedLines |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

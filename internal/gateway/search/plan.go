@@ -2,6 +2,7 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -42,6 +43,8 @@ const (
 
 type planner struct {
 	sieve
+	search *search
+	core   core
 	source *source
 	grain  grain
 	whole  span
@@ -51,6 +54,8 @@ type planner struct {
 	tail          []byte
 	// closedAt is the end of the last extent that the metadata shows to end with a newline.
 	closedAt int64
+	// err is why a line could not be judged.
+	err error
 }
 
 // plan returns what is to be scanned of a span.
@@ -60,7 +65,8 @@ func (r *search) plan(s *source, whole span, g grain) ([]span, error) {
 	} else if s.format != nil || !r.usesIndex() && g == joinedBands {
 		return []span{whole}, nil
 	}
-	p := &planner{sieve: r.sieveFor(s), source: s, grain: g, whole: whole, open: whole.From, closedAt: whole.From}
+	p := &planner{search: r, source: s, grain: g, whole: whole, open: whole.From, closedAt: whole.From}
+	p.sieve = r.sieveFor(s, &p.core)
 	err := s.EachExtents(whole.Range, func(extents []*entry.Extent) (err error) {
 		for len(extents) > 0 && err == nil {
 			extents, err = p.takeSome(extents)
@@ -73,11 +79,22 @@ func (r *search) plan(s *source, whole span, g grain) ([]span, error) {
 
 // takeSome plans the first of some extents, and returns the others.
 func (p *planner) takeSome(extents []*entry.Extent) ([]*entry.Extent, error) {
+	count, bytes := 0, int64(0)
+	for ; count < len(extents) && bytes < probedBytes; count++ {
+		if lines := extents[count].Chunk.Lines; lineindex.Exists(lines) {
+			bytes += lineindex.MostProbeBytes(lines, p.need)
+		}
+	}
+	memory, err := p.search.borrow(forPlan, bytes)
+	if err != nil {
+		return nil, err
+	}
+	defer memory.Release()
 	var all, probes []*chunks.LineProbe
-	for bytes := 0; len(all) < len(extents) && bytes < probedBytes; {
-		probe := p.probeFor(extents[len(all)])
+	for _, x := range extents[:count] {
+		probe := p.probeFor(x)
 		if all = append(all, probe); probe != nil && probe.Table == nil {
-			probes, bytes = append(probes, probe), bytes+probe.Bytes()
+			probes = append(probes, probe)
 		}
 	}
 	if len(probes) > 0 {
@@ -85,12 +102,13 @@ func (p *planner) takeSome(extents []*entry.Extent) ([]*entry.Extent, error) {
 			return nil, err
 		}
 	}
+	defer p.core.leave(p.search)
 	for i, probe := range all {
 		if probe != nil && probe.Table != nil {
 			p.take(extents[i], probe.Table)
 		}
 	}
-	return extents[len(all):], nil
+	return extents[count:], cmp.Or(p.err, p.pattern.Err())
 }
 
 // probeFor returns nil if no index can help, and a probe with its table if the metadata says enough.
@@ -104,9 +122,9 @@ func (p *planner) probeFor(x *entry.Extent) *chunks.LineProbe {
 	}
 	probe, times, need := &chunks.LineProbe{Chunk: x.Chunk}, lineindex.TimesOf(lines), p.need
 	if p.grain == wholeChunks {
-		need = lineindex.Need{}
+		need = lineindex.Need{Times: true}
 	}
-	decided := p.grain == wholeChunks || !p.inPeriod(times, files.Range{From: x.Offset, To: x.End()})
+	decided := p.grain == wholeChunks && lines.Edition >= lineindex.Edition || !p.inPeriod(times, files.Range{From: x.Offset, To: x.End()})
 	if decided && beginsLine && lines.Closed && x.Length == length && x.End() <= p.whole.limit {
 		probe.Table = &lineindex.Table{Bands: []lineindex.Band{{To: length, Times: times}}, HeadLength: length}
 	} else {
@@ -143,7 +161,10 @@ func (p *planner) take(x *entry.Extent, t *lineindex.Table) {
 // takeCrossingLine plans up to a chunk's first newline. Two neighbours' tables may have all of that line.
 func (p *planner) takeCrossingLine(x *entry.Extent, t *lineindex.Table) {
 	end, times := x.Offset+t.HeadLength, lineindex.AnyTimes
-	if p.tailEnd == x.Offset && int64(len(p.tail)+len(t.Head)) == end-p.open {
+	if p.tailEnd == x.Offset && int64(len(p.tail)+len(t.Head)) == end-p.open && p.err == nil {
+		if p.err = p.core.pace(p.search); p.err != nil {
+			return
+		}
 		line := slices.Concat(p.tail, t.Head)
 		at, passes := p.judge(bytes.TrimSuffix(line[:len(line)-1], []byte("\r")))
 		if times = lineindex.TimesAt(at); !passes {
@@ -157,7 +178,11 @@ func (p *planner) takeCrossingLine(x *entry.Extent, t *lineindex.Table) {
 func (p *planner) add(end int64, times lineindex.Times, written timeindex.Run) {
 	next := span{files.Range{From: p.open, To: min(end, p.whole.To)}, end, times, written}
 	switch last := len(p.spans) - 1; {
-	case next.From >= next.To || !p.inPeriod(times, files.Range{From: p.open, To: end}):
+	case next.From >= next.To:
+	case !p.inPeriod(times, files.Range{From: p.open, To: end}):
+		if times.Untimed {
+			p.source.untimed.Add(1)
+		}
 	case p.grain == joinedBands && last >= 0 && p.spans[last].To == next.From:
 		p.spans[last].To, p.spans[last].limit = next.To, end
 	default:

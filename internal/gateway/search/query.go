@@ -3,7 +3,6 @@ package search
 import (
 	"fmt"
 	"math"
-	"slices"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/logline"
@@ -31,14 +30,13 @@ type Query struct {
 	Encode                      Encoder
 }
 
-// mostFields bounds the work for each line.
-const mostFields, mostFieldBytes = 16, 4 << 10
-
 func (q Query) hasContext() bool { return q.ContextBefore > 0 || q.ContextAfter > 0 }
 
 func (q Query) check() error {
-	unfit := func(f logline.Field) bool {
-		return f.Name == "" || f.Value == "" || len(f.Name)+len(f.Value) > mostFieldBytes || strings.Count(f.Name, ".") > logline.MaxNameDots
+	for _, field := range q.Fields {
+		if err := field.Check(); err != nil {
+			return fmt.Errorf("%w: %w", files.ErrInvalid, err)
+		}
 	}
 	var flaw string
 	switch {
@@ -46,8 +44,8 @@ func (q Query) check() error {
 		flaw = "a limit is at least 1"
 	case min(q.ContextBefore, q.ContextAfter) < 0 || max(q.ContextBefore, q.ContextAfter) > MaxContext:
 		flaw = fmt.Sprintf("a context is at most %d lines", MaxContext)
-	case len(q.Fields) > mostFields || slices.ContainsFunc(q.Fields, unfit):
-		flaw = fmt.Sprintf("a search takes up to %d fields, each as NAME=VALUE with neither empty, in at most %d bytes and with at most %d dots in its name", mostFields, mostFieldBytes, logline.MaxNameDots)
+	case len(q.Fields) > logline.MaxFields:
+		flaw = fmt.Sprintf("a search takes up to %d fields", logline.MaxFields)
 	case q.Newest && (q.hasContext() || q.LimitPerFile != math.MaxInt64):
 		flaw = "the newest lines of all files come without context, and without a limit for each file"
 	case !q.Newest && (q.After.newest != "" || q.After.key != "" && q.File == 0 && !strings.HasPrefix(q.After.key, q.Prefix)):
@@ -64,6 +62,9 @@ type Outcome struct {
 	Done bool
 	// ReadBytes counts the files' bytes that were scanned, and SkippedBytes those that indexes have ruled out.
 	ReadBytes, SkippedBytes int64
+	// UntimedLines counts the matching lines that went by their commit, as they have no readable time. A block with such lines
+	// that an index has left unread counts as one. Among the newest lines, only those count that are reported and look like JSON.
+	UntimedLines int64
 }
 
 // Encoder appends the record of a match. Segments call it at once, since one core could not encode all that they find.

@@ -2,12 +2,14 @@ package search
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"io"
 	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/base/lineindex"
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
@@ -32,6 +34,8 @@ type found struct {
 	from, to       int
 	// at is its own time, if that is wanted.
 	at int64
+	// mayBeRecord says that it begins like a JSON object.
+	mayBeRecord bool
 }
 
 // scanner collects the matching lines of a text, in bounded memory.
@@ -59,6 +63,8 @@ type scanner struct {
 	lines []byte
 	// passed is the start of the first line that has not been searched, or zero if that is unknown.
 	passed int64
+	// untimed counts the matching lines that have gone by their commit for lack of a time.
+	untimed int64
 }
 
 // scan replaces what was found with the next matches, and reports whether they are the last. They are valid even with an error.
@@ -68,8 +74,8 @@ func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
 		atEnd := s.err == io.EOF //nolint:errorlint // Only a bare EOF is the end.
 		if s.offset > s.lastStart || atEnd && len(s.unread) == 0 {
 			return true, nil
-		} else if s.full() || s.offset-began > segmentBytes && s.awaited.Load() || ctx.Err() != nil {
-			return false, ctx.Err()
+		} else if s.full() || s.offset-began > segmentBytes && s.awaited.Load() || cmp.Or(ctx.Err(), s.pattern.Err()) != nil {
+			return false, cmp.Or(ctx.Err(), s.pattern.Err())
 		}
 		switch newline := bytes.IndexByte(s.unread[searched:], '\n'); {
 		case s.amidLine && newline >= 0:
@@ -144,7 +150,7 @@ func (s *scanner) scanLines(ctx context.Context, text []byte) {
 			break
 		}
 	}
-	if !s.full() && ctx.Err() == nil {
+	if !s.full() && cmp.Or(ctx.Err(), s.pattern.Err()) == nil {
 		searched = len(text)
 	}
 	s.skip(searched)
@@ -158,12 +164,12 @@ func (s *scanner) keep(m Match, at int64) {
 	} else {
 		s.lines = append(s.lines, m.Line[:min(m.Length, MaxLineBytes)]...)
 	}
-	s.found = append(s.found, found{m.Offset, m.Length, from, len(s.lines), at})
+	s.found = append(s.found, found{m.Offset, m.Length, from, len(s.lines), at, at == logline.NoTime && logline.MayBeRecord(m.Line)})
 }
 
 // scanLongLine takes the line that the unread bytes begin, and keeps only its start.
 func (s *scanner) scanLongLine(ctx context.Context) error {
-	f := found{offset: s.offset, from: len(s.lines), to: len(s.lines) + MaxLineBytes}
+	f := found{offset: s.offset, from: len(s.lines), to: len(s.lines) + MaxLineBytes, mayBeRecord: logline.MayBeRecord(s.unread)}
 	s.lines = append(s.lines, s.unread[:MaxLineBytes]...)
 	line := &longLine{ctx: ctx, scanner: s}
 	at, passes, err := s.judgeLong(s.unread, line, s.borrowLine)
@@ -182,6 +188,9 @@ func (s *scanner) scanLongLine(ctx context.Context) error {
 }
 
 func (s *scanner) isTimely(at, from, to int64) bool {
+	if at == logline.NoTime && s.byEvent() {
+		s.untimed++
+	}
 	return s.inPeriod(lineindex.TimesAt(at), files.Range{From: from, To: to}) && (s.mayRank == nil || s.mayRank(at))
 }
 

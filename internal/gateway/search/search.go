@@ -3,7 +3,6 @@ package search
 import (
 	"context"
 	"errors"
-	"fmt"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -21,10 +20,10 @@ import (
 )
 
 const (
-	// mostSearches run at once. Each owns the memory for a page of names and for one segment, so it never waits for more.
+	// mostSearches run at once.
 	mostSearches = 32
-	// aheadBytes are shared by the segments that are scanned ahead of those.
-	aheadBytes = 384 << 20
+	// longestWait is for a search's place, its memory or a core.
+	longestWait = 5 * time.Second
 	// A search begins with few segments at once, as its limit may be near. Each that ends makes room for two.
 	firstSegments, mostSegments = 4, 128
 )
@@ -33,7 +32,7 @@ const (
 var ErrChanged = errors.New("the file was removed or rewritten after a part of it had been searched")
 
 // ErrIncomplete takes the place of a search's end, if it cannot tell that it has met every file that was there all along.
-var ErrIncomplete = errors.New("the search may be incomplete, as it has lost track of the files that were renamed meanwhile; search again")
+var ErrIncomplete = errors.New("the search may be incomplete, as it has lost track of the files that were renamed or rotated meanwhile; search again")
 
 // FileError is a failure to search one file to its end.
 type FileError struct {
@@ -50,12 +49,12 @@ func (e *FileError) Skip() Cursor { return e.behind }
 
 // Service runs a gateway's searches.
 type Service struct {
-	rt                           task.Runtime
-	files                        *files.Service
-	buffers                      rpc.BufferPool
-	searches, aheadMemory, cores *flow.Limit
-	longLines                    *flow.Limit
-	patterns                     *lru.Cache[string, *match.Pattern]
+	rt                     task.Runtime
+	files                  *files.Service
+	buffers                rpc.BufferPool
+	searches, cores        *flow.Limit
+	ownMemory, aheadMemory *flow.Limit
+	patterns               *lru.Cache[string, *match.Pattern]
 	// peers is nil in a service that works alone.
 	peers *peers
 }
@@ -65,17 +64,18 @@ func NewService(rt task.Runtime, f *files.Service, memory budget.Memory) *Servic
 	patterns, _ := lru.New[string, *match.Pattern](rememberedPatterns) // It fails only for a size of zero.
 	return &Service{
 		rt: rt, files: f, patterns: patterns,
-		searches:    flow.NewLimit(rt, flow.Config{Capacity: mostSearches, Queue: 256, Wait: 5 * time.Second}),
+		searches:    flow.NewLimit(rt, flow.Config{Capacity: mostSearches, Queue: 256, Wait: longestWait}),
 		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: memory.Scale(budget.Searches, min(aheadBytes, int64(runtime.GOMAXPROCS(0))*32<<20))}),
-		cores:       flow.NewSemaphore(rt, int64(runtime.GOMAXPROCS(0))),
-		longLines:   flow.NewSemaphore(rt, mostLongLines),
+		ownMemory:   flow.NewLimit(rt, flow.Config{Capacity: memory.Scale(budget.Searches, ownBytes), Queue: flow.Unbounded, Wait: longestWait}),
+		cores:       flow.NewLimit(rt, flow.Config{Capacity: int64(runtime.GOMAXPROCS(0)), Queue: flow.Unbounded, Wait: longestWait}),
 	}
 }
 
 // Limits visits the limits by name, for metrics.
 func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 	visit("searches", s.searches)
-	visit("search_memory", s.aheadMemory)
+	visit("search_memory", s.ownMemory)
+	visit("search_ahead_memory", s.aheadMemory)
 	visit("search_cores", s.cores)
 }
 
@@ -85,10 +85,10 @@ type search struct {
 	Query
 	ctx context.Context
 	*filter
-	sources                 sources
-	newest                  newestPlace
-	around                  *surroundings
-	readBytes, skippedBytes atomic.Int64
+	sources                               sources
+	newest                                newestPlace
+	around                                *surroundings
+	readBytes, skippedBytes, untimedLines atomic.Int64
 	// It shares no segment with its helpers before it has read aloneUntil bytes.
 	helpers                    []*roster.Node
 	plannedExtents, aloneUntil atomic.Int64
@@ -98,7 +98,15 @@ type search struct {
 	width   int
 	// cutBytes is the length of new segments.
 	cutBytes int64
+	own      ownMemory
 	borrowed flow.Claim
+}
+
+func (s *Service) newSearch(ctx context.Context, q Query) *search {
+	key := keyring.From(ctx).FlowKey()
+	r := &search{Service: s, Query: q, ctx: ctx, width: firstSegments, cutBytes: segmentBytes, borrowed: s.aheadMemory.Claim(key)}
+	r.own.begin(s.rt, s.ownMemory.Claim(key))
+	return r
 }
 
 // Search runs a query.
@@ -106,20 +114,24 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (outcome Outco
 	if err := q.check(); err != nil {
 		return outcome, err
 	}
-	key := keyring.From(ctx).FlowKey()
-	permit, err := s.searches.Acquire(ctx, key, 1)
+	permit, err := s.searches.Acquire(ctx, keyring.From(ctx).FlowKey(), 1)
 	if err != nil {
 		return outcome, err
 	}
 	defer permit.Release()
-	f, err := s.newFilter(q)
-	if err != nil {
-		return outcome, fmt.Errorf("%w: %w", files.ErrInvalid, err)
-	}
 	ctx, cancel := context.WithCancel(ctx)
-	r := &search{Service: s, Query: q, ctx: ctx, filter: f, helpers: s.helpers(), width: firstSegments, cutBytes: segmentBytes, borrowed: s.aheadMemory.Claim(key)}
+	r := s.newSearch(ctx, q)
 	defer r.close()
 	defer cancel()
+	if err := r.own.need(ctx, forWalk, walkBytes); err != nil {
+		return outcome, err
+	}
+	pattern, err := r.compile()
+	if err != nil {
+		return outcome, err
+	}
+	r.filter = newFilter(q, pattern)
+	r.helpers = s.helpers(r.filter)
 	report := r.report
 	if q.Newest {
 		if r.newest, err = parseNewestPlace(q.After); err != nil {
@@ -134,16 +146,16 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (outcome Outco
 		return outcome, err
 	}
 	done, err := report(sink)
-	if done && r.sources.lostTrack {
+	if done && r.sources.end.lost {
 		done, err = false, ErrIncomplete
 	}
-	return Outcome{done, r.readBytes.Load(), max(r.skippedBytes.Load(), 0)}, err
+	return Outcome{done, r.readBytes.Load(), max(r.skippedBytes.Load(), 0), r.untimedLines.Load()}, err
 }
 
 func (r *search) report(sink Sink) (done bool, err error) {
 	for left := r.Limit; left > 0; {
-		if r.startSegments(); len(r.queue) == 0 {
-			return r.sources.err == nil, r.sources.err
+		if err := r.startSegments(); len(r.queue) == 0 {
+			return err == nil, err
 		}
 		s := r.queue[0]
 		s.awaited.Store(true)
@@ -158,20 +170,25 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		if most := max(0, min(left, r.LimitPerFile-s.source.reported)); int64(len(found)) > most {
 			found, passed, ended, failure = found[:most], found[most].offset, false, nil
 		}
+		before := s.source.reported
 		unread, err := r.send(s, found, sink)
 		if err != nil {
 			return false, err
-		} else if left -= int64(len(found)); unread != nil {
-			ended, failure = false, unread
+		} else if left -= s.source.reported - before; unread != nil {
+			ended, failure, passed = false, unread, 0
+			if unsent := found[s.source.reported-before:]; len(unsent) > 0 {
+				passed = unsent[0].offset
+			}
 		}
+		at := s.source.cursor(passed)
 		if r.hasContext() { // A cursor that had passed more would lose the lines before the next match.
-			passed = r.surroundingsOf(s).shown
+			at = r.surroundingsOf(s).cursor()
 		}
 		enough := s.source.reported >= r.LimitPerFile && unread == nil || ended && s.lateFormat != nil
 		if r.count(s, ended, enough || left == 0); ended && s.last || enough {
 			err = sink.Passed(s.source.stop.behind)
-		} else if passed > 0 {
-			err = sink.Passed(s.source.cursor(passed))
+		} else if at.within.Offset > 0 {
+			err = sink.Passed(at)
 		}
 		switch {
 		case err != nil:
@@ -183,7 +200,9 @@ func (r *search) report(sink Sink) (done bool, err error) {
 		case ended:
 			r.dropSegment()
 		case left > 0:
-			s.start()
+			if err := s.goOn(); err != nil {
+				return false, err
+			}
 		}
 	}
 	return len(r.queue) == 0 && r.cutting == nil && r.sources.exhausted(), nil
@@ -191,10 +210,13 @@ func (r *search) report(sink Sink) (done bool, err error) {
 
 // send reports some of a segment's matches. It tells a failure to read the lines around them from one of the sink.
 func (r *search) send(s *segment, matches []found, sink Sink) (unread, err error) {
+	if r.hasContext() {
+		unread, err = r.surroundingsOf(s).showOwed(r.Query, sink)
+	}
 	for i := 0; i < len(matches) && unread == nil && err == nil; i++ {
 		if r.hasContext() {
 			unread, err = r.surroundingsOf(s).show(matches[i], r.Query, sink)
-		} else {
+		} else if unread = r.needRecord(matches[i].length); unread == nil {
 			s.source.reported++
 			err = sink.Match(s.record(matches[i]))
 		}
@@ -212,7 +234,8 @@ func (r *search) count(s *segment, ended, leaves bool) {
 	if s.met == nil && s.lateFormat == nil {
 		r.skippedBytes.Add(s.source.skipped)
 	}
-	s.source.skipped = 0
+	r.untimedLines.Add(s.untimed + s.source.untimed.Swap(0))
+	s.source.skipped, s.untimed = 0, 0
 }
 
 // adaptTo cuts shorter segments where many lines match. One that is full waits for its turn, and so they would run one by one.
@@ -225,16 +248,19 @@ func (r *search) adaptTo(s *segment) {
 }
 
 // startSegments fills the queue as far as there is memory. Beside many writes it stays short, or other reads would wait behind it.
-func (r *search) startSegments() {
+// It returns why it has stopped, if that is a failure.
+func (r *search) startSegments() error {
 	for width := max(firstSegments, min(r.width, int(float64(r.mostSegments())/(1+r.restPerWork())))); len(r.queue) < width; {
 		if r.cutting == nil {
 			if r.cutting = r.sources.next(min(width, mostSegments)); r.cutting == nil {
-				return
+				return r.sources.err
 			}
 		}
 		s := r.cutting.nextSegment(r)
-		if s.assign(); len(r.queue) > 0 && !r.borrowed.TryGrow(s.memoryBytes()) {
-			return
+		if s.assign(); len(r.queue) > 0 && (!r.own.tryNeed(r.ctx, forSegment, s.memoryBytes()) || !r.borrowed.TryGrow(s.memoryBytes())) {
+			return nil
+		} else if err := r.own.need(r.ctx, forSegment, s.memoryBytes()); err != nil {
+			return err
 		}
 		if r.cutting.pass(s); s.last {
 			r.cutting = nil
@@ -242,6 +268,7 @@ func (r *search) startSegments() {
 		r.queue = append(r.queue, s)
 		s.start()
 	}
+	return nil
 }
 
 func (r *search) mostSegments() int { return mostSegments * (1 + len(r.helpers)) }
@@ -275,4 +302,5 @@ func (r *search) close() {
 		r.cutting.Close()
 	}
 	r.sources.close()
+	r.own.claim.Release()
 }

@@ -8,12 +8,11 @@ import (
 	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// mostLongLines are held whole at once in a gateway, beside the memory of their segments.
-const mostLongLines = 8
+// longLineBytes is for a line that is held whole, beside the memory of its segment, and for its decoded message.
+const longLineBytes = 2 * logline.MaxBytes
 
 // segment is the lines of a file that begin in [from, to). It is scanned in the background, as far as it has room for matches.
 type segment struct {
@@ -56,20 +55,36 @@ func (s *segment) memoryBytes() int64 {
 	if s.helper != nil {
 		return 32<<10 + 4*sharedLineBytes
 	}
-	text := s.bufferBytes()
-	bytes := 32<<10 + 2*text + min(encodingGrowth*text, MaxLineBytes) + min(text, mostFound)*bytesPerFound
-	if s.format() != nil {
-		bytes += s.format().memoryBytes + min(s.source.size, windowBytes)
-	}
-	return bytes + s.search.pattern.MemoryBytes(text)
+	return s.scanningBytes()
 }
 
-// start drops the matches that the segment has, and looks for the next.
-func (s *segment) start() {
-	if s.met != nil { // Only the first in the queue is started again, and the search owns the memory for any one segment.
+// scanningBytes is the memory for a scan in this gateway.
+func (s *segment) scanningBytes() int64 {
+	text := s.bufferBytes()
+	return 32<<10 + 2*text + min(encodingGrowth*text, MaxLineBytes) + min(text, mostFound)*bytesPerFound + s.decoderBytes() + s.search.pattern.MemoryBytes(text)
+}
+
+func (s *segment) decoderBytes() int64 {
+	if s.format() == nil {
+		return 0
+	}
+	return s.format().memoryBytes + min(s.source.size, windowBytes)
+}
+
+// goOn drops the matches of the first segment in the queue, and looks for the next. That one is in the search's own memory.
+func (s *segment) goOn() error {
+	if s.met != nil {
 		s.releaseBuffers()
 		s.scanner, s.lateFormat, s.met, s.to, s.source.to = scanner{}, s.met, nil, math.MaxInt64, math.MaxInt64
 	}
+	err := s.search.own.need(s.search.ctx, forSegment, s.scanningBytes())
+	if err == nil {
+		s.start()
+	}
+	return err
+}
+
+func (s *segment) start() {
 	shared, end := s.counts && s.helper != nil, func() {}
 	if s.counts {
 		s.counts, end = false, s.search.peers.begin(s.helper)
@@ -114,7 +129,7 @@ func (s *segment) scanOn() (ended bool, err error) {
 
 // newSieve takes a compressed file as a whole, like the search of a period does.
 func (s *segment) newSieve() sieve {
-	v := s.search.sieveFor(s.source)
+	v := s.search.sieveFor(s.source, &s.core)
 	if s.format() != nil && v.committed.From < v.committed.To {
 		v.committed = files.Range{To: math.MaxInt64}
 	}
@@ -132,8 +147,11 @@ func (s *segment) length() int64 {
 // borrowLongLine waits without a core, which those who have the buffers may need.
 func (s *segment) borrowLongLine() ([]byte, func(), error) {
 	s.core.leave(s.search)
-	permit, err := s.search.longLines.Acquire(s.source.ctx, keyring.From(s.search.ctx).FlowKey(), 1)
-	if err = cmp.Or(err, s.core.take(s.search)); err != nil {
+	permit, err := s.search.borrow(forLongLine, longLineBytes)
+	if err == nil {
+		err = s.core.take(s.search)
+	}
+	if err != nil {
 		permit.Release()
 		return nil, nil, err
 	}

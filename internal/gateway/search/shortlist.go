@@ -3,19 +3,11 @@ package search
 import (
 	"cmp"
 	"container/heap"
-	"encoding/base64"
-	"encoding/binary"
-	"fmt"
-	"math"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-
 	"fernhill.example/quarry/internal/base/logline"
-	"fernhill.example/quarry/internal/gateway/files"
 )
 
 // A round keeps at most so many lines, and so many bytes of them.
@@ -36,6 +28,8 @@ func (r rank) compare(other rank) int {
 type ranked struct {
 	rank
 	record []byte
+	// untimed says that it looks like JSON, but has gone by its commit.
+	untimed bool
 }
 
 // oldestFirst is a heap.
@@ -79,13 +73,13 @@ func (l *shortlist) wants(r rank) bool {
 
 func (l *shortlist) isBeatenBy(r rank) bool { return !l.full || r.compare(l.lines[0].rank) > 0 }
 
-func (l *shortlist) offer(r rank, record func() []byte) {
+func (l *shortlist) offer(r rank, untimed bool, record func() []byte) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if r.compare(l.before) >= 0 || !l.isBeatenBy(r) {
 		return
 	}
-	line := ranked{r, record()}
+	line := ranked{r, record(), untimed}
 	heap.Push(&l.lines, line)
 	for l.bytes += len(line.record); len(l.lines) > l.most || l.bytes > shortlistBytes && len(l.lines) > 1; l.full = true {
 		l.bytes -= len(heap.Pop(&l.lines).(ranked).record)
@@ -95,48 +89,16 @@ func (l *shortlist) offer(r rank, record func() []byte) {
 	}
 }
 
+// bytesWith bounds its memory once it has been offered so many more lines and bytes of records.
+func (l *shortlist) bytesWith(lines int, bytes int64) int64 {
+	const bytesPerLine = 128
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return int64(min(len(l.lines)+lines, l.most))*bytesPerLine + min(int64(l.bytes)+bytes, shortlistBytes)
+}
+
 // sorted ends the list's use.
 func (l *shortlist) sorted() []ranked {
 	slices.SortFunc(l.lines, func(a, b ranked) int { return b.compare(a.rank) })
 	return slices.CompactFunc(l.lines, func(a, b ranked) bool { return a.rank == b.rank }) // A renamed file may have been met twice.
-}
-
-// newestPlace is what a cursor says in a search for the newest lines.
-type newestPlace struct {
-	before rank
-	// skipped has the hashes of the keys whose files cannot be searched.
-	skipped []uint64
-}
-
-// newestMark begins such a cursor. It is no digit of base 64.
-const newestMark = "~"
-
-func (p newestPlace) cursor() Cursor {
-	data, _ := binary.Append(nil, binary.BigEndian, p.before) // Its size is fixed.
-	return Cursor{newest: newestMark + sealed(files.AppendNumbers(data, p.skipped))}
-}
-
-func parseNewestPlace(c Cursor) (p newestPlace, _ error) {
-	if c == (Cursor{}) {
-		return newestPlace{before: rank{At: math.MaxInt64}}, nil
-	}
-	data, _ := base64.RawURLEncoding.DecodeString(strings.TrimPrefix(c.newest, newestMark)) // The comparison below finds any fault.
-	length, _ := binary.Decode(data, binary.BigEndian, &p.before)
-	if p.skipped, _ = files.CutNumbers(data[length:]); p.cursor() != c {
-		return p, errCursor
-	}
-	return p, nil
-}
-
-func (p newestPlace) skips(key string) bool {
-	return len(p.skipped) > 0 && slices.Contains(p.skipped, xxhash.Sum64String(key))
-}
-
-// skipping returns a failure with the cursor that leaves its file out, as long as a cursor has room for it.
-func (p newestPlace) skipping(failure *FileError) error {
-	if len(p.skipped) >= mostInCursor {
-		return fmt.Errorf("%q is one of over %d files that cannot be searched: %w", failure.Key, mostInCursor, failure.Cause)
-	}
-	p.skipped = append(slices.Clone(p.skipped), xxhash.Sum64String(failure.Key))
-	return &FileError{failure.Key, failure.Cause, p.cursor()}
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"math"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/lineindex"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -28,8 +29,9 @@ type source struct {
 	// spans are those of them that no index rules out. Segments have been cut up to cutTo, and the spans before that dropped.
 	spans           []span
 	cutTo, reported int64
-	// skipped counts the bytes between the spans.
+	// skipped counts the bytes between the spans, and untimed the bands there that have lines without a time.
 	skipped int64
+	untimed atomic.Int64
 	// ctx ends once no more of the file is wanted.
 	ctx     context.Context
 	abandon context.CancelFunc
@@ -44,6 +46,10 @@ func (s *source) cursor(offset int64) Cursor {
 	c := s.stop.behind
 	c.within = place{s.Info.File, s.Info.RewriteVersion, s.size, offset, s.reported}
 	return c
+}
+
+func (s *source) committed() files.Range {
+	return files.Range{From: s.Span.From, To: min(s.Span.To, s.size)}
 }
 
 func (s *source) whole() span {
@@ -94,9 +100,6 @@ func (s *source) pass(next *segment) {
 
 // open returns nil for a file that is gone, unless a part of it has been searched.
 func (r *search) open(at stop) (*source, error) {
-	if r.newest.skips(at.name) {
-		return nil, nil
-	}
 	snapshot, key, err := r.find(at)
 	if errors.Is(err, files.ErrNotFound) {
 		if at.within == (place{}) {

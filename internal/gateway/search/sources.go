@@ -17,8 +17,10 @@ type sources struct {
 	opening  []opening
 	// These add up their sizes and their extents.
 	openingBytes, openingExtents int64
-	// lostTrack says that the pages so far may lack a file.
-	lostTrack bool
+	// end is the trail behind the pages so far.
+	end   trail
+	seen  seen
+	byKey bool
 	// err is why there is no next file, unless that is the end.
 	err error
 }
@@ -29,7 +31,8 @@ type opening struct {
 }
 
 func (s *sources) begin(r *search) error {
-	s.search = r
+	s.close()
+	*s = sources{search: r, seen: seen{after: r.After.key}}
 	first, err := r.firstStops()
 	if err != nil {
 		return err
@@ -40,14 +43,27 @@ func (s *sources) begin(r *search) error {
 	return s.turnPage()
 }
 
+// beginBehind is for a walk by key alone, which misses what is renamed or copied.
+func (s *sources) beginBehind(r *search, key string) {
+	s.close()
+	*s = sources{search: r, byKey: true}
+	s.add(page{last: key, more: true})
+}
+
 func (s *sources) add(p page) {
-	if s.stops, s.nextPage, s.lostTrack = append(s.stops, p.stops...), nil, p.trail.lost; p.more {
+	s.seen.add(p)
+	// The first round's census takes every file for old that is no newer than one which it has met, also on a later page.
+	s.seen.doubted = s.seen.doubted || s.search.Newest && p.after != "" && !s.search.newest.first.isTaken()
+	if s.stops, s.nextPage, s.end = append(s.stops, p.stops...), nil, p.trail; p.more {
 		s.nextPage = task.Start(s.search.rt, func() (page, error) { return s.search.pageAfter(p) })
 	}
 }
 
 func (s *sources) turnPage() error {
 	p, err := s.nextPage.Result()
+	if err == nil {
+		err = s.search.own.need(s.search.ctx, forWalk, walkBytes+16*int64(len(s.seen.marks)))
+	}
 	if err == nil {
 		s.add(p)
 	}
@@ -70,37 +86,54 @@ func (s *sources) hasRoom(width int) bool {
 func (s *sources) next(width int) (next *source) {
 	for next == nil && s.err == nil && !s.exhausted() {
 		switch {
+		case len(s.stops) > 0 && s.search.newest.skips(s.stops[0].name):
+			s.seen.note(s.search, s.stops[0], nil)
+			s.stops = s.stops[1:]
 		case s.hasRoom(width) && len(s.stops) > 0:
 			s.open(s.stops[0])
 			s.stops = s.stops[1:]
 		case len(s.opening) > 0:
-			at := s.opening[0].at
-			next, s.err = s.opening[0].Result()
-			s.opening, s.openingBytes, s.openingExtents = s.opening[1:], s.openingBytes-at.size, s.openingExtents-at.extents
-			if s.err == nil && at.hasOwnName() && (next == nil || at.file != 0 && next.Info.File != at.file) {
-				s.err = s.listAgain(at.behind)
-			}
-		default:
+			next, s.err = s.takeOpened()
+		case s.nextPage != nil:
 			s.err = s.turnPage()
+		default:
+			var again page
+			again, s.err = s.seen.lookAgain(s.search, s.end)
+			s.stops, s.end = again.stops, again.trail
 		}
 	}
 	return next
 }
 
-// listAgain goes on behind a listed file that is gone, as a new request would. A rotation may have left its lines in a copy, under a longer name.
-func (s *sources) listAgain(behind Cursor) error {
-	t, err := decodeTrail(behind.trail)
+func (s *sources) takeOpened() (*source, error) {
+	at := s.opening[0].at
+	opened, err := s.opening[0].Result()
+	s.opening, s.openingBytes, s.openingExtents = s.opening[1:], s.openingBytes-at.size, s.openingExtents-at.extents
+	switch s.seen.note(s.search, at, opened); {
+	case s.search.newest.passesOver(err):
+		return nil, nil
+	case err == nil && !s.byKey && at.hasLost(opened):
+		err = s.listAgain(at)
+	}
+	return opened, err
+}
+
+// listAgain goes on behind a file that has lost its lines, as a new request would.
+func (s *sources) listAgain(at stop) error {
+	if s.seen.doubted = true; !at.hasOwnName() {
+		return nil
+	}
+	t, err := decodeTrail(at.behind.trail)
 	if err != nil {
 		return err
 	}
 	s.close()
-	s.stops, s.opening, s.openingBytes, s.openingExtents = nil, nil, 0, 0
-	s.add(page{last: behind.key, more: true, trail: t})
+	s.add(page{after: at.behind.key, last: at.behind.key, more: true, trail: t})
 	return nil
 }
 
 func (s *sources) exhausted() bool {
-	return s.err == nil && len(s.stops) == 0 && len(s.opening) == 0 && s.nextPage == nil
+	return s.err == nil && len(s.stops) == 0 && len(s.opening) == 0 && s.nextPage == nil && (!s.seen.doubted || s.byKey || s.search.File != 0)
 }
 
 func (s *sources) close() {
@@ -109,4 +142,5 @@ func (s *sources) close() {
 			opened.Close()
 		}
 	}
+	s.stops, s.opening, s.openingBytes, s.openingExtents = nil, nil, 0, 0
 }

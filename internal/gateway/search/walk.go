@@ -19,27 +19,38 @@ const (
 	pageNames = 1000
 	// mostMoved bounds the renamed files that a search keeps in mind for one page.
 	mostMoved = 100_000
+	// walkBytes is for a search's pattern and its pages of names.
+	walkBytes = 3 << 20
 )
 
 // stop is a file to search.
 type stop struct {
 	// name is its last known key. file is its id, or zero for a link whose file the key may not know.
-	name          string
-	file          uint64
-	size, extents int64
-	// within is set to go on in it, and behind is the place at which the search has passed it.
+	name           string
+	file           uint64
+	size, extents  int64
+	rewriteVersion uint64
+	// within and owedTo are set to go on in it, and behind is the place at which the search has passed it.
 	within place
+	owedTo int64
 	behind Cursor
 	// neighbours has the files of its page.
 	neighbours map[uint64]bool
+	// repeats says that the walk has met it in an earlier version.
+	repeats bool
 }
 
 // page is some stops, and the place behind them.
 type page struct {
 	stops []stop
-	last  string
-	more  bool
-	trail trail
+	// It has the keys in (after, last].
+	after, last string
+	more        bool
+	trail       trail
+	// met has files that earlier answers have searched, and that have moved ahead since.
+	met []uint64
+	// lostLines says that a file which it might have had is gone, and rewritten that one of its files has been at some time.
+	lostLines, rewritten bool
 }
 
 // firstStops returns what the search's cursor has left to do before the next page.
@@ -48,9 +59,9 @@ func (r *search) firstStops() (page, error) {
 	if err != nil {
 		return page{}, err
 	}
-	p := page{last: r.After.key, more: r.File == 0, trail: t}
+	p := page{after: r.After.key, last: r.After.key, more: r.File == 0, trail: t, met: t.met}
 	if at := r.After.within; at != (place{}) {
-		p.stops = []stop{{name: p.last, file: at.File, within: at, behind: Cursor{key: p.last, trail: r.After.trail}}}
+		p.stops = []stop{{name: p.last, file: at.File, within: at, owedTo: r.After.owedTo, behind: Cursor{key: p.last, trail: r.After.trail}}}
 	}
 	switch {
 	case r.File != 0 && r.After == Cursor{}:
@@ -72,7 +83,7 @@ func (p *page) addStrays(strays []uint64, known map[uint64]*files.ChangedFile) {
 		p.trail.strays = strays[i+1:]
 		s := stop{name: p.last, file: file, behind: Cursor{key: p.last, trail: p.trail.encode()}}
 		if m := known[file]; m != nil {
-			s.name, s.size, s.extents = m.Key, m.Size, m.Info.Extents
+			s.name, s.size, s.extents, s.rewriteVersion = m.Key, m.Size, m.Info.Extents, m.Info.RewriteVersion
 		}
 		p.stops = append(p.stops, s)
 	}
@@ -81,12 +92,16 @@ func (p *page) addStrays(strays []uint64, known map[uint64]*files.ChangedFile) {
 
 // pageAfter lists the page that follows another.
 func (r *search) pageAfter(before page) (page, error) {
-	p := page{last: before.last, trail: before.trail}
-	listed, more, err := r.files.Browse(r.ctx, files.Listing{Bucket: r.Bucket, Prefix: r.Prefix, After: p.last, Limit: pageNames})
+	committed := r.Period
+	if r.byEvent() {
+		committed = files.Always
+	}
+	listed, more, rewritten, err := r.listWithCopies(before.last, committed.Since)
+	p := page{after: before.last, last: before.last, trail: before.trail, rewritten: rewritten}
 	if err != nil {
 		return p, err
 	}
-	moved, err := r.readMoves(&p.trail)
+	moved, firstLost, err := r.readMoves(&p)
 	if err != nil {
 		return p, err
 	}
@@ -94,9 +109,15 @@ func (r *search) pageAfter(before page) (page, error) {
 	if p.more = more; more {
 		last = listed[len(listed)-1].Key
 	}
-	committed := r.Period
-	if r.byEvent() {
-		committed = files.Always
+	// The listing may lack the copy of a file that has lost its lines, and so the page ends at that file.
+	if p.lostLines = firstLost != ""; p.lostLines && firstLost < last {
+		last, p.more = firstLost, true
+		listed = slices.DeleteFunc(listed, func(l files.Listed) bool { return l.Key > last })
+	}
+	for file, m := range moved {
+		if !m.Linked && m.FormerKeys[0] <= r.After.key {
+			p.met = append(p.met, file)
+		}
 	}
 	p.fill(listed, last, moved, committed)
 	return p, nil
@@ -157,7 +178,7 @@ func (p *page) addListed(byKey map[string]files.Listed, period files.Period) {
 	encoded, neighbours := p.trail.encode(), map[uint64]bool{}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
 		if l := byKey[key]; l.Info.ModifiedAt >= period.Since || l.Info.Guest {
-			p.stops = append(p.stops, stop{name: key, file: l.Info.File, size: l.Size, extents: l.Info.Extents, behind: Cursor{key: key, trail: encoded}})
+			p.stops = append(p.stops, stop{name: key, file: l.Info.File, size: l.Size, extents: l.Info.Extents, rewriteVersion: l.Info.RewriteVersion, behind: Cursor{key: key, trail: encoded}})
 		}
 	}
 	for i := range p.stops {
@@ -165,15 +186,17 @@ func (p *page) addListed(byKey map[string]files.Listed, period files.Period) {
 	}
 }
 
-// readMoves brings a trail up to date. It returns the files that have lost a key with the prefix, and still have one.
-func (r *search) readMoves(t *trail) (map[uint64]*files.ChangedFile, error) {
-	moved := map[uint64]*files.ChangedFile{}
+// readMoves brings a page's trail up to date. It returns the files that have lost a key with the prefix, and still have one.
+// Of those that are gone or may have been emptied, it returns the first key beyond the page before.
+func (r *search) readMoves(p *page) (moved map[uint64]*files.ChangedFile, firstLost string, _ error) {
+	moved, t := map[uint64]*files.ChangedFile{}, &p.trail
 	for more := !t.feed.IsZero(); more; {
 		feed, err := r.files.Departures(r.ctx, r.Bucket, r.Prefix, t.feed)
 		if err != nil {
-			return nil, err
+			return nil, "", err
 		}
 		for _, f := range feed.Files {
+			firstLost = p.firstLost(firstLost, f, moved[f.Info.File])
 			switch m := moved[f.Info.File]; {
 			case f.Gone:
 				delete(moved, f.Info.File)
@@ -189,7 +212,7 @@ func (r *search) readMoves(t *trail) (map[uint64]*files.ChangedFile, error) {
 			t.feed = feed.Next
 		}
 	}
-	return moved, nil
+	return moved, firstLost, nil
 }
 
 // find opens a stop's file under whatever name it has now. If it has left the prefix, the file that has taken its name stands in for it.
@@ -214,3 +237,16 @@ func (r *search) find(at stop) (_ *files.Snapshot, key string, _ error) {
 
 // hasOwnName is true of a stop that a listing has given.
 func (s stop) hasOwnName() bool { return s.neighbours != nil && s.name == s.behind.key }
+
+// described is what addStrays takes.
+func (s stop) described() *files.ChangedFile {
+	return &files.ChangedFile{Listed: files.Listed{Key: s.name, Size: s.size, Info: &catalog.Info{Extents: s.extents, RewriteVersion: s.rewriteVersion}}}
+}
+
+// hasLost takes what has been opened for a stop, or nil. It reports whether that may lack lines which the file had when it was listed.
+func (s stop) hasLost(opened *source) bool {
+	if opened == nil || s.file == 0 {
+		return opened == nil
+	}
+	return opened.Info.File != s.file || opened.Info.RewriteVersion != s.rewriteVersion && s.within == (place{})
+}

@@ -33,7 +33,8 @@ type swap struct {
 	tier    entry.Tier
 	effort  Effort
 	// indexed is set if its chunks get an index of their lines. In a full cluster they only keep one.
-	indexed bool
+	indexed      bool
+	indexEdition uint32
 	// remaining is how long its chunks have to live.
 	remaining int64
 	// narrow, if set, returns a swap of a range that touches just the given extents, or nil if those may stay where they are.
@@ -144,7 +145,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, around detour) 
 	}
 	window := Window{Entry: e, Code: j.code, From: answer.From, Extents: answer.Extents, More: answer.More, Sparse: map[uint64]bool{}, Now: answer.Now}
 	window.LongestChunk, window.AllEmptiedAt = r.chunks.LongestChunk(), placement.AllEmptiedAt(r.meta.Roster())
-	window.HotAfter, window.Narrowings, window.Indexed = around.hotAfter, around.narrowings, answer.Indexed
+	window.HotAfter, window.Narrowings, window.Indexed, window.IndexEdition = around.hotAfter, around.narrowings, answer.Indexed, r.indexEdition()
 	for _, hold := range answer.Holds {
 		window.Sparse[hold.Slab] = hold.Sparse
 	}
@@ -173,7 +174,7 @@ func (r *Repacker) newJob(answer *catalog.Answer, effort Effort, around detour) 
 func (r *Repacker) newSwap(answer *catalog.Answer, extents Range, code entry.Code, effort Effort) *swap {
 	e := answer.Entry
 	indexed := answer.Indexed && (!effort.frees() || extents[0].Chunk.Lines != nil)
-	return &swap{extents: extents, code: code, indexed: indexed, tier: e.Tier, effort: effort, remaining: catalog.EndOf(e) - answer.Now, request: &catalog.Swap{
+	return &swap{extents: extents, code: code, indexed: indexed, indexEdition: r.indexEdition(), tier: e.Tier, effort: effort, remaining: catalog.EndOf(e) - answer.Now, request: &catalog.Swap{
 		File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
 		Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
 	}}

@@ -6,15 +6,25 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/lineindex"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/storage/codec"
 )
 
-// An index may add one part in indexShare to a chunk's stored bytes. With less room than it wants, it rules out less.
-const indexShare = 4
+// An index may add one part in storedShare to a chunk's stored bytes. A repetitive log compresses far better than its words
+// do, and so it may also take one part in plainShare of the text, and leastIndexRoom. With less room than it wants, it rules out less.
+const storedShare, plainShare, leastIndexRoom = 4, 32, 2 << 10
+
+// indexEdition is what new indexes may be marked with.
+func (r *Repacker) indexEdition() uint32 {
+	if r.meta.Roster().Allows(protocol.SecondIndexEdition) {
+		return lineindex.Edition
+	}
+	return 0
+}
 
 // lacksIndex is true once of each extent of an indexed file, if that is worth a rewrite.
 func (w Window) lacksIndex(x *entry.Extent) bool {
-	return w.Indexed && x.Chunk.Lines == nil && x.Length >= lineindex.LeastBytes
+	return w.Indexed && (x.Chunk.Lines == nil || x.Chunk.Lines.Edition < w.IndexEdition) && x.Length >= lineindex.LeastBytes
 }
 
 // parts cuts a swap's bytes into equal parts of at most some length, so that a long range leaves no small extent.
@@ -58,8 +68,11 @@ func (o *output) indexLines() {
 		o.lines = &entry.ChunkLines{}
 	default:
 		var index []byte
-		room := min(len(o.stored)/indexShare, len(o.plain)-len(o.stored))
+		room := min(max(len(o.stored)/storedShare, len(o.plain)/plainShare, leastIndexRoom), len(o.plain)-len(o.stored))
 		index, o.lines = lineindex.Build(o.plain, o.blocks.PlainEnds, room, [lineindex.KeyBytes]byte(o.key))
 		o.stored = append(o.stored, index...)
+	}
+	if o.lines != nil {
+		o.lines.Edition = o.swap.indexEdition
 	}
 }

@@ -49,8 +49,9 @@ type Window struct {
 	HotAfter int64
 	// Narrowings is what a thorough plan has in place of the file's recent refusals.
 	Narrowings uint32
-	// Indexed is set if the file's chunks are to have an index of their lines.
-	Indexed bool
+	// Indexed is set if the file's chunks are to have an index of their lines, of at least IndexEdition.
+	Indexed      bool
+	IndexEdition uint32
 }
 
 // Range is consecutive extents, to be rewritten by one swap.

@@ -136,5 +136,5 @@ func asserts(re *syntax.Regexp) bool {
 	return syntax.OpBeginLine <= re.Op && re.Op <= syntax.OpNoWordBoundary || slices.ContainsFunc(re.Sub, asserts)
 }
 
-// A decoder is in use only while its goroutine computes, so their memory is bounded by the cores.
+// A decoder grows to about the length of a line.
 var decoders = sync.Pool{New: func() any { return new(logline.Decoder) }}

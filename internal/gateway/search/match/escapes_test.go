@@ -129,3 +129,21 @@ func TestALineIsFoundOnceByItselfOrByATextThatWentIntoIt(t *testing.T) {
 		t.Errorf("only %d lines matched by a text alone", byText)
 	}
 }
+
+func TestInversionKeepsALineOfWhichTheApplicationWroteSomethingElse(t *testing.T) {
+	p, _ := Compile(`^\s*$|^DEBUG`)
+	for line, kept := range map[string]bool{
+		``: false,
+		`{"@timestamp":"T","message":"order lost","stack_trace":"failed\n\n\tat save\n"}`: true,
+		`{"@timestamp":"T","message":"","stack_trace":"failed\n\tat save\n"}`:             true,
+		`{"@timestamp":"T","msg":"order lost","separator":"\t"}`:                          true,
+		`{"time":"T","line":"DEBUG one\nERROR two"}`:                                      true,
+		`{"time":"T","line":"DEBUG one\n\n","labels":{"file":"C:\\new.log"}}`:             false,
+		`{"time":"T","line":"{\"log\":\"DEBUG one\\n\"}"}`:                                false,
+		`{"time":"T","line":"{\"log\":\"DEBUG one\\nERROR two\"}"}`:                       true,
+	} {
+		if others := slices.Collect(p.OtherLines(t.Context(), []byte(line+"\n"))); len(others) == 1 != kept || p.IsOtherLine([]byte(line)) != kept {
+			t.Errorf("%s is to be kept: %t", line, kept)
+		}
+	}
+}

@@ -34,12 +34,21 @@ type Pattern struct {
 	instructions int64
 	spellings    *spellings
 	asserts      bool
+	meter        *meter
 }
+
+// Where case is ignored, the parser looks at each character of a range. That takes 4 ms for a wide one, and nothing can stop it.
+const mostWideRanges = 32
+
+var ignoresCase, wideRangeEnd = regexp.MustCompile(`\(\?[msU]*i`), regexp.MustCompile(`-(?:\\x\{0*[[:xdigit:]]{4}|[^\x00-\x{fff}])`)
 
 // Compile takes the syntax of RE2.
 func Compile(pattern string) (*Pattern, error) {
 	if len(pattern) > maxPatternBytes {
 		return nil, fmt.Errorf("a pattern has at most %d bytes", maxPatternBytes)
+	}
+	if ignoresCase.MatchString(pattern) && len(wideRangeEnd.FindAllStringIndex(pattern, -1)) > mostWideRanges {
+		return nil, fmt.Errorf(`a pattern that ignores case has at most %d ranges that end beyond \x{fff}; write a class such as \p{Han}`, mostWideRanges)
 	}
 	parsed, err := syntax.Parse(pattern, syntax.Perl)
 	if err != nil {
@@ -106,6 +115,11 @@ type Line struct {
 
 // Lines returns the matching ones of some whole lines. The last needs no newline. It stops early if the context ends.
 func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
+	return p.lines(ctx, text, p.matchesLine)
+}
+
+// lines takes a test that is true of a line that matches by itself, and false of one of which nothing does.
+func (p *Pattern) lines(ctx context.Context, text []byte, test func([]byte, []probe, *logline.Decoder) bool) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		sample, decoder := sampleOf(text), decoders.Get().(*logline.Decoder)
 		defer decoders.Put(decoder)
@@ -115,7 +129,7 @@ func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 			filter, hitsMatch = p.spellings.appendProbes(make([]probe, 0, 8), sample), false
 		}
 		for from := 0; from < len(text) && ctx.Err() == nil; {
-			hit := firstHit(filter, text, from)
+			hit := firstHit(filter, text, from, p.meter)
 			if hit == len(text) {
 				return
 			}
@@ -124,7 +138,7 @@ func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 			if rest := bytes.IndexByte(text[hit:], '\n'); rest >= 0 {
 				line.Text, line.To = bytes.TrimSuffix(text[line.From:hit+rest], []byte("\r")), hit+rest+1
 			}
-			if (hitsMatch || p.matchesLine(line.Text, probes, decoder)) && !yield(line) {
+			if selected := hitsMatch || test(line.Text, probes, decoder); !p.meter.spend(int64(len(line.Text))+1) || selected && !yield(line) {
 				return
 			}
 			from = line.To
@@ -132,7 +146,7 @@ func (p *Pattern) Lines(ctx context.Context, text []byte) iter.Seq[Line] {
 	}
 }
 
-// OtherLines returns the lines that Lines leaves out.
+// OtherLines returns the lines that IsOtherLine is true of.
 func (p *Pattern) OtherLines(ctx context.Context, text []byte) iter.Seq[Line] {
 	return func(yield func(Line) bool) {
 		from := 0
@@ -148,13 +162,13 @@ func (p *Pattern) OtherLines(ctx context.Context, text []byte) iter.Seq[Line] {
 			}
 			return true
 		}
-		for matching := range p.Lines(ctx, text) {
+		for matching := range p.lines(ctx, text, p.matchesWholly) {
 			if !yieldUpTo(matching.From) {
 				return
 			}
 			from = matching.To
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && p.Err() == nil {
 			yieldUpTo(len(text))
 		}
 	}
@@ -167,9 +181,25 @@ func (p *Pattern) MatchesLine(line []byte) bool {
 	return p.matchesLine(line, appendProbes(nil, p.literals, sampleOf(line)), decoder)
 }
 
+// IsOtherLine is true if the line does not match, and neither does some line of what its application wrote. So a stack
+// trace is not left out for one of its lines, and a line can be selected both by a pattern and by its inversion.
+func (p *Pattern) IsOtherLine(line []byte) bool {
+	decoder := decoders.Get().(*logline.Decoder)
+	defer decoders.Put(decoder)
+	return !p.matchesWholly(line, appendProbes(nil, p.literals, sampleOf(line)), decoder)
+}
+
+func (p *Pattern) matchesWholly(line []byte, probes []probe, decoder *logline.Decoder) bool {
+	return p.matches(line, probes) || p.needsTexts(line) && decoder.SaysOnly(line, func(text []byte) bool { return p.matches(text, probes) })
+}
+
+// Without an escape each text is a part of the line, and so only an assertion can tell them apart.
+func (p *Pattern) needsTexts(line []byte) bool {
+	return logline.MayHaveTexts(line) && (p.asserts || bytes.IndexByte(line, '\\') >= 0)
+}
+
 func (p *Pattern) matchesLine(line []byte, probes []probe, decoder *logline.Decoder) (matches bool) {
-	// Without an escape each text is a part of the line, and so only an assertion can tell them apart.
-	if matches = p.matches(line, probes); !matches && logline.MayHaveTexts(line) && (p.asserts || bytes.IndexByte(line, '\\') >= 0) {
+	if matches = p.matches(line, probes); !matches && p.needsTexts(line) {
 		decoder.Texts(line, func(text []byte) bool {
 			matches = p.matches(text, probes)
 			return !matches
@@ -179,23 +209,25 @@ func (p *Pattern) matchesLine(line []byte, probes []probe, decoder *logline.Deco
 }
 
 func (p *Pattern) matches(text []byte, probes []probe) bool {
-	switch {
+	switch steps := int64(len(text)+1) * p.instructions; {
 	case p.exact:
-		return hasAny(probes, text)
-	case p.dfa == nil:
-		return p.expression.Match(text)
+		return hasAny(probes, text, p.meter)
+	case p.dfa != nil:
+		return p.dfa.matchesAtEnd(p.dfa.run(p.dfa.start, text))
+	case steps <= 2*stepsPerPace:
+		return p.meter.spend(steps) && p.expression.Match(text)
 	}
-	return p.dfa.matchesAtEnd(p.dfa.run(p.dfa.start, text))
+	return p.expression.MatchReader(meteredRunes{bytes.NewReader(text), p})
 }
 
 // firstHit returns a place in the first line that may match, or the text's length.
-func firstHit(probes []probe, text []byte, from int) int {
+func firstHit(probes []probe, text []byte, from int, m *meter) int {
 	if len(probes) == 0 {
 		return from
 	}
 	hit := len(text)
 	for i := range probes {
-		hit = min(hit, probes[i].next(text, from))
+		hit = min(hit, probes[i].next(text, from, m))
 	}
 	return hit
 }

@@ -5,6 +5,9 @@ import "bytes"
 // samples runs of sampleBytes each tell which bytes are rare in a text.
 const samples, sampleBytes = 16, 256
 
+// bytesPerStep is how many a search for one byte passes in a step of the meter.
+const bytesPerStep = 32
+
 // probe finds a literal by its rarest byte, which the processor looks for in 32 bytes at a time.
 // A letter of either case takes two probes.
 type probe struct {
@@ -54,7 +57,7 @@ func appendProbes(probes []probe, literals []literal, counts *byteCounts) []prob
 }
 
 // next returns the first place of the literal at or after from, which must never fall.
-func (p *probe) next(text []byte, from int) int {
+func (p *probe) next(text []byte, from int, m *meter) int {
 	if p.found >= from {
 		return p.found
 	} else if p.coded != nil {
@@ -65,6 +68,9 @@ func (p *probe) next(text []byte, from int) int {
 	for last := len(text) - len(p.text); from <= last; from++ {
 		skipped := bytes.IndexByte(text[from+p.index:last+p.index+1], p.rare)
 		if skipped < 0 {
+			m.spend(int64(last-from) / bytesPerStep)
+			break
+		} else if !m.spend(int64(skipped/bytesPerStep + len(p.text))) {
 			break
 		}
 		if from += skipped; !p.loose && p.begins(text[from:]) || p.loose && p.surrounds(text, from+p.index) {
@@ -76,9 +82,9 @@ func (p *probe) next(text []byte, from int) int {
 }
 
 // hasAny looks at another text than the probes' own.
-func hasAny(probes []probe, text []byte) bool {
+func hasAny(probes []probe, text []byte, m *meter) bool {
 	for _, p := range probes {
-		if p.found = -1; p.next(text, 0) < len(text) {
+		if p.found = -1; p.next(text, 0, m) < len(text) {
 			return true
 		}
 	}

@@ -17,13 +17,13 @@ func (p *Pattern) MatchesStream(line io.Reader) bool {
 	case p.dfa != nil:
 		return p.dfa.matchesStream(in)
 	}
-	return p.expression.MatchReader(in)
+	return p.expression.MatchReader(meteredRunes{in, p})
 }
 
 func (p *Pattern) hasLiteral(in *bufio.Reader) bool {
 	for {
 		text, err := in.Peek(streamBytes)
-		if found := hasAny(appendProbes(nil, p.literals, sampleOf(text)), text); found || err != nil {
+		if found := hasAny(appendProbes(nil, p.literals, sampleOf(text)), text, p.meter); found || err != nil || p.Err() != nil {
 			return found
 		}
 		_, _ = in.Discard(streamBytes - maxInstructions*utf8.UTFMax) // It keeps more than any literal, and cannot fail.
