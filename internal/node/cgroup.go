@@ -43,11 +43,3 @@ func collectorLimit(memory budget.Memory, role config.Role, hotImageBytes func()
 		}
 	}
 }
-
-// retainForAbsent is for a meta node. One that is short of memory must not be killed for the sake of another that is down.
-func retainForAbsent(memory budget.Memory) (times int64) {
-	if memory != budget.NoLimit && memory < 3<<30 {
-		return 0
-	}
-	return 4
-}

@@ -5,6 +5,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/offheap"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/maintenance/reclaim"
@@ -32,6 +33,8 @@ type MetaDisk struct {
 	Limits catalog.Limits
 	// Hot says how many files the node keeps hot; zero is the default.
 	Hot hot.Limits
+	// ReceiptTables may be nil.
+	ReceiptTables *offheap.Pool
 }
 
 // NewMeta assembles a meta node, which also reclaims and repairs for the shards that it leads.
@@ -40,7 +43,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	server, err := meta.Open(meta.Config{
 		Node: w.Config, Speaks: n.Speaks, Incarnation: n.incarnation, Founding: d.Founding, Runtime: w.Runtime, Network: n.Network, Log: d.Log, Store: d.Store, SideDir: d.SideDir, Identity: w.RosterCacheDir,
 		Client: n.Meta, Witnesses: n.stores(), Logger: w.Logger, SegmentBytes: d.SegmentBytes, RetainBytes: d.RetainBytes, Limits: d.Limits, Hot: d.Hot,
-		RetainForAbsent: d.RetainForAbsent,
+		RetainForAbsent: d.RetainForAbsent, Memory: w.Memory, ReceiptTables: d.ReceiptTables,
 	})
 	if err != nil {
 		return nil, err

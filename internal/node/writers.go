@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -29,7 +30,7 @@ func newWriter(w World) (*Node, *lease.Session, *chunks.Client) {
 // NewRepacker assembles a repacker.
 func NewRepacker(w World) *Node {
 	n, session, data := newWriter(w)
-	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
+	repacker := repack.New(w.Runtime, n.Meta, session, data, repack.Memory{Rounds: w.Memory.Of(budget.Rounds), Windows: w.Memory.Of(budget.Windows)}, w.Logger)
 	n.always(func(ctx context.Context) { repacker.Run(ctx, w.Config.Name) })
 	return n
 }
@@ -59,7 +60,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	meta.ServeKeySync(n.Mux, keys.Sync)
 	n.always(func(ctx context.Context) { n.Meta.SeekEndedKeys(ctx, keys.HearOfEnded) })
 	inspector := inspect.Inspector{Checker: n.checker(), Chunks: data, Unused: &inspect.UnusedSlabs{}}
-	repacker := repack.New(w.Runtime, n.Meta, session, data, w.Logger)
+	repacker := repack.New(w.Runtime, n.Meta, session, data, repack.Memory{Rounds: w.Memory.Of(budget.RequestedRepacks)}, w.Logger)
 	n.always(func(ctx context.Context) { repacker.RunRescues(ctx, w.Config.Name) })
 	searches := search.NewService(w.Runtime, service, w.Memory)
 	searches.Cooperate(w.Config.Name, n.Mux, n.Network, n.Meta.Roster)

@@ -34,6 +34,7 @@ func (c *Cluster) Start(name string) {
 	process.Go(func() {
 		network := overheard{c.network.From(process, identity.Address), c, name}
 		w, dir := node.World{Config: identity, Runtime: process, Network: network, Logger: slog.New(slog.DiscardHandler), RosterCacheDir: m.memory.Mount(process)}, disk.Mount(process)
+		w.Memory = c.shape.Memory
 		var n *node.Node
 		var err error
 		switch identity.Role {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/sim"
@@ -30,6 +31,8 @@ type Shape struct {
 	HardDisks int
 	// Lasts is how long the script may take, if that is more than an hour.
 	Lasts time.Duration
+	// Memory is each node's limit.
+	Memory budget.Memory
 	// HungScrubs has each store's scrub hang as it looks for its position, so that it never asks or reads anything.
 	HungScrubs bool
 	// Overhear is the cluster's, from before its founding.

@@ -5,7 +5,7 @@ import "fmt"
 // role sums up the shares of one kind of node.
 type role struct{ mibPerGiB int64 }
 
-var gateway, meta role
+var gateway, meta, repacker role
 
 // A gateway's shares. docs/limits.md has the names under which operators see them.
 var (
@@ -27,13 +27,37 @@ var (
 	// HeldAnswers wait for earlier ones on their connection.
 	HeldAnswers = gateway.share(8, 32)
 	// RequestedRepacks is the rounds of the repacks and rescues that a gateway makes itself.
-	RequestedRepacks = gateway.share(64, 512)
+	RequestedRepacks = gateway.share(64, 1280)
 )
 
 // A meta node's shares.
 var (
 	// StoreCache is the key-value store's blocks and memtables.
 	StoreCache = meta.share(56, 200)
+	// RecordCache is the names, entries and holds that the shards have used lately.
+	RecordCache = meta.share(16, 64)
+	// HotFiles is the files that are being appended to. Half of it is for the versions of them that open views keep alive.
+	HotFiles = meta.share(96, 384)
+	// WriteBack is what has been applied, and has yet to reach the store. It follows from the
+	// length of the log's segments, which shrink with it, and from HotFiles.
+	WriteBack = meta.share(136, 544)
+	// UnflushedLog is the committed entries that the store would lack after a crash, so it bounds a replay too.
+	UnflushedLog = meta.share(96, 1024)
+	// KeptLog is the entries before those, which each replica keeps in case a peer lags.
+	KeptLog = meta.share(48, 384)
+	// AbsentLog is what a leader keeps beyond that for replicas that lag or are down, and CatchUpLog for those that it has sent a snapshot.
+	AbsentLog  = meta.share(48, 1024)
+	CatchUpLog = meta.share(128, 2048)
+	// Receipts is their index. The rest of it lies in files, which the kernel caches as it can.
+	Receipts = meta.share(80, 16<<10)
+)
+
+// A repacker's shares.
+var (
+	// Windows is the extents of the files that wait for their round.
+	Windows = repacker.share(256, 2048)
+	// Rounds is the bytes that are being read, compressed and written.
+	Rounds = repacker.share(320, 1280)
 )
 
 // share adds a row to a role's table, and asserts that the table still fits.

@@ -5,10 +5,12 @@ import (
 	"log/slog"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/budget"
 )
 
 func TestAScanOverManyDeletedKeysHasThemCompactedAway(t *testing.T) {
-	store, err := OpenPebble(t.TempDir(), func([]byte) []byte { return nil }, slog.New(slog.DiscardHandler))
+	store, err := OpenPebble(t.TempDir(), func([]byte) []byte { return nil }, budget.NoLimit, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

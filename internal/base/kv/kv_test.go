@@ -9,12 +9,13 @@ import (
 
 	"pgregory.net/rapid"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/kv"
 )
 
 func openPebble(t *testing.T, path string) kv.Store {
 	t.Helper()
-	store, err := kv.OpenPebble(path, beforeB, slog.New(slog.DiscardHandler))
+	store, err := kv.OpenPebble(path, beforeB, budget.NoLimit, slog.New(slog.DiscardHandler))
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -10,13 +10,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/disk"
 )
 
 const (
-	// The memtables' memory comes out of the cache's.
+	// memTableBytes shrinks with the cache, out of whose memory it comes.
 	memTableBytes   = 48 << 20
-	cacheBytes      = 200 << 20
 	bloomBitsPerKey = 10
 )
 
@@ -26,7 +26,7 @@ type SplitPoints func(key []byte) (next []byte)
 
 // OpenPebble opens or creates a Store in a directory. Pebble's own log is off:
 // the Raft log above it already makes every change durable. The store fails rather than use another directory at that path.
-func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Store, error) {
+func OpenPebble(path string, splitPoints SplitPoints, memory budget.Memory, logger *slog.Logger) (Store, error) {
 	dir, err := disk.OpenPinned(path)
 	if err != nil {
 		return nil, fmt.Errorf("open the key-value store in %s: %w", path, err)
@@ -35,9 +35,9 @@ func OpenPebble(path string, splitPoints SplitPoints, logger *slog.Logger) (Stor
 		FS:                          pinnedFS{vfs.Default, dir},
 		DisableWAL:                  true,
 		FormatMajorVersion:          pebble.FormatValueSeparation,
-		MemTableSize:                memTableBytes,
+		MemTableSize:                uint64(memory.Scale(budget.StoreCache, memTableBytes)),
 		MemTableStopWritesThreshold: 4,
-		CacheSize:                   cacheBytes,
+		CacheSize:                   memory.Of(budget.StoreCache),
 		L0CompactionThreshold:       8,
 		L0StopWritesThreshold:       48,
 		LBaseMaxBytes:               3 * memTableBytes,

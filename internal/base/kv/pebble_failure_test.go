@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/kv"
 )
 
@@ -17,7 +18,7 @@ import (
 func TestAFlushThatFailsEndsTheProcess(t *testing.T) {
 	const variable = "QUARRY_TEST_DOOMED_STORE"
 	if path := os.Getenv(variable); path != "" {
-		store, err := kv.OpenPebble(path, func([]byte) []byte { return nil }, slog.New(slog.DiscardHandler))
+		store, err := kv.OpenPebble(path, func([]byte) []byte { return nil }, budget.NoLimit, slog.New(slog.DiscardHandler))
 		if err != nil {
 			t.Fatal(err)
 		}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// roundsAtOnce bounds memory: a round holds about planBytes.
+	// roundsAtOnce bounds the cores that rounds take, however short they are.
 	roundsAtOnce = 8
 	// A file that will be gone this soon is not worth repacking.
 	aboutToExpire = 30 * time.Second
@@ -32,7 +32,9 @@ type Repacker struct {
 	session *lease.Session
 	chunks  *chunks.Client
 	logger  *slog.Logger
-	rounds  *flow.Limit
+	memory  Memory
+	// rounds and windows count bytes of that.
+	rounds, windows *flow.Limit
 	// reserves is held by the one shard that is being served in a full cluster.
 	reserves *flow.Limit
 	// requested shares the repacks that users ask for between their keys.
@@ -44,13 +46,16 @@ type Repacker struct {
 	lostAt *lru.Cache[chunks.Place, time.Duration]
 }
 
+// Memory is how many bytes a Repacker has for its rounds, and for the windows that Run keeps ready for those.
+type Memory struct{ Rounds, Windows int64 }
+
 // New returns a Repacker that writes under the session's leases.
-func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, logger *slog.Logger) *Repacker {
+func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *chunks.Client, memory Memory, logger *slog.Logger) *Repacker {
 	lostAt, _ := lru.New[chunks.Place, time.Duration](rememberedLost) // It fails only for a size of zero.
 	return &Repacker{
-		lostAt: lostAt,
-		rt:     rt, meta: metadata, session: session, chunks: data.ForBulk(), logger: logger,
-		rounds: flow.NewSemaphore(rt, roundsAtOnce), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
+		lostAt: lostAt, memory: memory, windows: flow.NewSemaphore(rt, memory.Windows),
+		rt: rt, meta: metadata, session: session, chunks: data.ForBulk(), logger: logger,
+		rounds: flow.NewSemaphore(rt, memory.Rounds), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
 		requested: flow.NewSemaphore(rt, requestedAtOnce),
 	}
 }

@@ -30,6 +30,8 @@ const (
 	// megabytes, and heldExtents bounds what waits in memory for its round.
 	looksAtOnce = 16
 	heldExtents = 8 * catalog.MaxPage
+	// extentBytes is about the memory of an extent in a window, with its chunk and its part of a plan.
+	extentBytes = 400
 )
 
 // Run works off the queues of the named node's shards until ctx ends. It asks each meta
@@ -158,8 +160,16 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (resu
 
 // serveSome repacks and reports on as many files as memory allows, and returns the others.
 func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
+	// Nobody knows how long a window is before it has been read, so the room is for the longest at first.
+	mostExtents := min(len(files)*catalog.MaxPage, heldExtents+looksAtOnce*catalog.MaxPage)
+	room, err := r.windows.Acquire(ctx, flow.NoKey, int64(mostExtents)*extentBytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer room.Release()
 	var reports []*catalog.RepackReport
-	for extents := 0; len(files) > 0 && extents < heldExtents; {
+	var extents int
+	for len(files) > 0 && extents < heldExtents {
 		cover := r.session.BeginRead(shard)
 		defer cover.End()
 		fileQueries := make([]*catalog.FileQuery, min(len(files), looksAtOnce))
@@ -180,6 +190,7 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, 
 		}
 		jobs, files = append(jobs, loaded...), files[len(fileQueries):]
 	}
+	room.Shrink(int64(mostExtents-extents) * extentBytes)
 	err = r.carryOut(ctx, shard, jobs)
 	for _, j := range jobs {
 		if !j.starved() { // It keeps its place in the queue, so that staging slabs are emptied one after another.

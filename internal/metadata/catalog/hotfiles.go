@@ -3,6 +3,7 @@ package catalog
 import (
 	"cmp"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/protocol"
@@ -10,9 +11,11 @@ import (
 	"fernhill.example/quarry/internal/metadata/catalog/hot"
 )
 
-// defaultHotLimits have room for about 150,000 files. A file's pages hold twice the extents that make its repack urgent,
+// defaultHotLimits have room for up to 150,000 files. A file's pages hold twice the extents that make its repack urgent,
 // and it stays hot until the repack that follows its last append.
-var defaultHotLimits = hot.Limits{Bytes: 192 << 20, Pages: 1024, Idle: RepackDelay * 3 / 2}
+func defaultHotLimits(memory budget.Memory) hot.Limits {
+	return hot.Limits{Bytes: int(memory.Of(budget.HotFiles) / 2), Pages: 1024, Idle: RepackDelay * 3 / 2}
+}
 
 // hotFiles puts the hot table under the table of entries, in place of the store and the record cache.
 type hotFiles struct {
@@ -26,7 +29,7 @@ type hotFiles struct {
 }
 
 func (h *hotFiles) openPart(folder *sidefile.Folder) (sidefile.Part, error) {
-	h.nodeLimits = cmp.Or(h.shard.Hot, defaultHotLimits)
+	h.nodeLimits = cmp.Or(h.shard.Hot, defaultHotLimits(h.shard.Memory))
 	return h.OpenPart(folder, h.shard.summary.Now)
 }
 

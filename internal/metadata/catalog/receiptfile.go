@@ -136,14 +136,14 @@ func (l *indexLayer) save(folder *sidefile.Folder, kind string) error {
 }
 
 // openLayer returns the layer for a file of pages. It is made anew if saved is nil. It is finished, as a file takes nothing after a restart.
-func openLayer(pages, saved *sidefile.File) (l *indexLayer, err error) {
+func (x *receiptIndex) openLayer(pages, saved *sidefile.File) (l *indexLayer, err error) {
 	var note receiptsNote
 	if _, err := binary.Decode(pages.Note, binary.LittleEndian, &note); err != nil {
 		return nil, pages.Damaged("has no note")
 	}
 	first, f := receiptPage{period: note.Period}, &receiptFile{finished: true, pages: pages, savedLayer: saved}
 	if saved == nil {
-		l = newLayer(first, slotsFor(int(note.Receipts)), note.Began, f)
+		l = x.newLayer(first, slotsFor(int(note.Receipts)), note.Began, f)
 		err = pages.Blocks(0, pages.Bytes(), func(page []byte, end int64) error {
 			for key := range receiptsIn(page) {
 				l.add(xxhash.Sum64(key), uint64(len(f.ends)))
@@ -152,7 +152,7 @@ func openLayer(pages, saved *sidefile.File) (l *indexLayer, err error) {
 			return nil
 		})
 	} else {
-		l = newLayer(first, int(binary.LittleEndian.Uint32(saved.Note)), note.Began, f)
+		l = x.newLayer(first, int(binary.LittleEndian.Uint32(saved.Note)), note.Began, f)
 		l.receipts, err = int(note.Receipts), l.load(saved)
 	}
 	if f.closed = len(f.ends); err != nil {

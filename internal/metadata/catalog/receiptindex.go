@@ -13,6 +13,7 @@ import (
 // and that is then known without a look at the store. It lives in memory, at about 4.5 bytes a receipt.
 type receiptIndex struct {
 	layers []*indexLayer // Oldest first. The list is only appended to, or replaced.
+	tables *offheap.Pool
 	// touched keeps the compiler from leaving out the reads of prefetch.
 	touched uint32
 }
@@ -122,13 +123,13 @@ func (l *indexLayer) pageFile() *receiptFile {
 
 func slotsFor(receipts int) int { return min(max(receipts*100/plannedPercent, fewestSlots), mostSlots) }
 
-func newLayer(first receiptPage, slots int, began int64, file *receiptFile) *indexLayer {
-	memory := offheap.NewWords(slots)
+func (x *receiptIndex) newLayer(first receiptPage, slots int, began int64, file *receiptFile) *indexLayer {
+	memory := x.tables.NewWords(slots)
 	return &indexLayer{first: first, slots: memory.All, memory: memory, file: file, began: began}
 }
 
 func (x *receiptIndex) addLayer(first receiptPage, receipts int, now int64, file *receiptFile) *indexLayer {
-	x.layers = append(x.layers, newLayer(first, slotsFor(receipts), now, file))
+	x.layers = append(x.layers, x.newLayer(first, slotsFor(receipts), now, file))
 	return x.last()
 }
 

@@ -36,7 +36,7 @@ func (l *receiptLog) openPart(folder *sidefile.Folder) (sidefile.Part, error) {
 			if i == len(saved) { // Only the last may have been unfinished.
 				saved = append(saved, nil)
 			}
-			layer, err := openLayer(pages, saved[i])
+			layer, err := x.openLayer(pages, saved[i])
 			if err != nil {
 				return nil, err
 			}

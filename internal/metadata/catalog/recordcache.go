@@ -9,20 +9,20 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/hashindex"
 	"fernhill.example/quarry/internal/base/kv"
 )
 
-// A RecordCache has two generations. Those of a node's replicas share nodeGenerationBytes, so that its
-// memory does not grow with their number. A MiB holds about 1,200 files. Hot ones are not in it.
-const nodeGenerationBytes, leastGenerationBytes, mostGenerationBytes = 32 << 20, 128 << 10, 32 << 20
-
 // RecordCache keeps the names, entries and holds that a shard has used lately, as they are stored.
 // It has no pointers, so the garbage collector need not look into it. The shard writes every
 // change through it, and its views may read it too.
+//
+// It has two generations. Those of a node's replicas share nodeBytes, so that its
+// memory does not grow with their number. A MiB holds about 1,200 files. Hot ones are not in it.
 type RecordCache struct {
-	mu              sync.Mutex
-	generationBytes int
+	mu                         sync.Mutex
+	nodeBytes, generationBytes int
 	// What is used goes into young. When that is full it becomes old, and old is forgotten.
 	young, old generation
 	// completeTo is the log index up to which every change has been written through.
@@ -33,8 +33,8 @@ type RecordCache struct {
 	recent   recentChanges
 }
 
-func newRecordCache(replicas int) *RecordCache {
-	c := &RecordCache{}
+func newRecordCache(memory budget.Memory, replicas int) *RecordCache {
+	c := &RecordCache{nodeBytes: int(memory.Of(budget.RecordCache))}
 	c.ShareWith(replicas)
 	return c
 }
@@ -44,7 +44,7 @@ func (c *RecordCache) ShareWith(replicas int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.replicas.Store(int32(max(replicas, 1)))
-	c.generationBytes = min(max(nodeGenerationBytes/max(replicas, 1), leastGenerationBytes), mostGenerationBytes)
+	c.generationBytes = c.nodeBytes / 2 / max(replicas, 1)
 }
 
 type generation struct {
@@ -93,7 +93,7 @@ func (g *generation) add(key []byte, room, fullBytes int) (offset uint32) {
 	offset = uint32(len(g.bytes))
 	length := len(g.bytes) + headerBytes + len(key) + room
 	if length > cap(g.bytes) {
-		g.bytes = append(make([]byte, 0, max(min(2*length, fullBytes+leastGenerationBytes), length)), g.bytes...)
+		g.bytes = append(make([]byte, 0, max(min(2*length, fullBytes+fullBytes/16), length)), g.bytes...)
 	}
 	g.bytes = g.bytes[:length]
 	binary.LittleEndian.PutUint32(g.bytes[offset+8:], uint32(copy(g.bytes[offset+headerBytes:], key)))

@@ -8,6 +8,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
 )
@@ -16,7 +17,7 @@ import (
 func TestTheCacheNeverDiffersFromAReadersSnapshot(t *testing.T) {
 	const replicas = 256
 	rapid.Check(t, func(t *rapid.T) {
-		store, shard := kv.NewMemory(), &cacheUser{cache: newRecordCache(replicas), isShard: true}
+		store, shard := kv.NewMemory(), &cacheUser{cache: newRecordCache(budget.NoLimit, replicas), isShard: true}
 		snapshots := []kv.Reader{store.NewSnapshot()}
 		drawKey := func() []byte { return []byte{byte(rapid.IntRange(0, 7).Draw(t, "key"))} }
 		compare := func(user *cacheUser, r kv.Reader) {
@@ -38,10 +39,10 @@ func TestTheCacheNeverDiffersFromAReadersSnapshot(t *testing.T) {
 			// A snapshot may replace the shard, while views still have its old cache.
 			replaced, batch := shard.cache, store.NewBatch()
 			if rapid.IntRange(0, 19).Draw(t, "replace") == 0 {
-				shard.cache = newRecordCache(replicas)
+				shard.cache = newRecordCache(budget.NoLimit, replicas)
 			}
 			compare(shard, batch)
-			key, size := drawKey(), rapid.SampledFrom([]int{-1, 0, 1, 100, 140, nodeGenerationBytes / replicas / 5}).Draw(t, "size")
+			key, size := drawKey(), rapid.SampledFrom([]int{-1, 0, 1, 100, 140, shard.cache.generationBytes / 5}).Draw(t, "size")
 			value := bytes.Repeat([]byte{byte(shard.index)}, max(size, 0))
 			if shard.write(key, value, size >= 0); size >= 0 {
 				batch.Set(key, value)

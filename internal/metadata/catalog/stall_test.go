@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
 )
@@ -20,7 +21,7 @@ type shape struct {
 
 // longFile returns a shard on Pebble, just restarted, with an upload of so many extents.
 func longFile(b *testing.B, of shape, pieces int) (*harness, *Target, *Assembly) {
-	store, err := kv.OpenPebble(b.TempDir(), func([]byte) []byte { return nil }, slog.New(slog.DiscardHandler))
+	store, err := kv.OpenPebble(b.TempDir(), func([]byte) []byte { return nil }, budget.NoLimit, slog.New(slog.DiscardHandler))
 	if err != nil {
 		b.Fatal(err)
 	}

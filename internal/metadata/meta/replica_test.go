@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/protocol"
@@ -35,7 +36,7 @@ type replica struct {
 }
 
 func openReplicas(b *testing.B) (replicas []*replica, store kv.Store) {
-	store, err := kv.OpenPebble(b.TempDir(), raftgroup.SplitPointsAt(catalog.FirstReceiptKey()), slog.New(slog.DiscardHandler))
+	store, err := kv.OpenPebble(b.TempDir(), raftgroup.SplitPointsAt(catalog.FirstReceiptKey()), budget.NoLimit, slog.New(slog.DiscardHandler))
 	dir, other := disk.Open(b.TempDir())
 	if err := errors.Join(err, other); err != nil {
 		b.Fatal(err)

@@ -4,6 +4,8 @@ import (
 	"maps"
 	"slices"
 	"time"
+
+	"fernhill.example/quarry/internal/base/budget"
 )
 
 // A follower that is sent a snapshot needs all entries that come after it. Those pile up while the snapshot
@@ -41,31 +43,50 @@ func usualRetention(most, own, all int64) int64 {
 	return min(max(int64(float64(retainingGroups*most)*float64(own)/float64(max(all, 1))), most/leastRetained), most)
 }
 
-// retainBytes returns how much of the flushed log to keep, and how much of that comes out of spareBytes.
-func (g *group) retainBytes(usual, spareBytes int64) (retain, spent int64) {
-	if retain = usual; g.isSending() {
-		retain = g.host.config.RetainBytes * retainWhileSending
+// spareLog is what a host's groups may yet keep beyond their usual log, at one checkpoint.
+type spareLog struct{ forAbsent, forCatchUp int64 }
+
+func (h *Host) spareLog() *spareLog {
+	return &spareLog{forAbsent: h.config.Memory.Of(budget.AbsentLog), forCatchUp: h.config.CatchUpBytes}
+}
+
+// retainBytes returns how much of the flushed log to keep, and takes what is beyond the usual out of spare.
+func (g *group) retainBytes(usual int64, spare *spareLog) int64 {
+	own := g.host.config.Memory.Scale(budget.KeptLog, usual)
+	retain := min(max(g.wantedByAbsent(usual), own), own+spare.forAbsent)
+	if spare.forAbsent -= max(min(retain, g.log.bytesBetween(0, g.flushed))-own, 0); g.lead == nil {
+		return retain
 	}
-	if g.lead == nil {
-		return retain, 0
-	}
-	for _, f := range g.lead.followers {
-		if g.ticks-max(f.heardTick, g.lead.sinceTick) < absentTicks {
-			retain = max(retain, min(g.log.bytesBetween(f.appended, g.flushed), usual*g.host.config.RetainForAbsent))
-		}
-	}
+	var spent int64
 	for _, f := range g.lead.followers {
 		if f.snapshotIndex == 0 || g.ticks-f.heardTick > abandonTicks {
 			continue
 		}
-		if needed := g.log.bytesBetween(max(f.snapshotIndex, f.appended), g.flushed) - retain; needed > spareBytes {
+		if needed := g.log.bytesBetween(max(f.snapshotIndex, f.appended), g.flushed) - retain; needed > spare.forCatchUp {
 			f.catchUp = catchUp{outrun: true}
 		} else {
 			f.outrun = f.outrun && f.appended < f.snapshotIndex // Past a snapshot, with its log kept, it is on its way.
 			spent = max(spent, needed)
 		}
 	}
-	return retain + spent, spent
+	spare.forCatchUp -= spent
+	return retain + spent
+}
+
+// wantedByAbsent is the log to keep for the followers that lag, are down, or are about to take the first page of a snapshot.
+func (g *group) wantedByAbsent(usual int64) (wanted int64) {
+	if g.isSending() {
+		wanted = g.host.config.RetainBytes * retainWhileSending
+	}
+	if g.lead == nil {
+		return wanted
+	}
+	for _, f := range g.lead.followers {
+		if g.ticks-max(f.heardTick, g.lead.sinceTick) < absentTicks {
+			wanted = max(wanted, min(g.log.bytesBetween(f.appended, g.flushed), usual*g.host.config.RetainForAbsent))
+		}
+	}
+	return wanted
 }
 
 // isSending leaves out the snapshots that wait for their turn. Those are not taken yet, and all groups may have one.

@@ -55,8 +55,20 @@ func (h *Host) TakeSendingTurns() (release func()) {
 func (h *Host) LogToKeep(group uint32) (hasSnapshot bool, times int64) {
 	g := h.group(group)
 	g.do(func() {
-		retain, _ := g.retainBytes(g.host.config.RetainBytes, 0)
+		retain := g.retainBytes(g.host.config.RetainBytes, &spareLog{forAbsent: h.spareLog().forAbsent})
 		hasSnapshot, times = len(g.sendingTo) > 0, retain/h.config.RetainBytes
 	})
 	return hasSnapshot, times
+}
+
+// LogBytes is the memory of all groups' logs.
+func (h *Host) LogBytes() (bytes int64) {
+	for _, g := range h.allGroups() {
+		g.look(func() {
+			for _, entry := range g.log.entries {
+				bytes += entryOverheadBytes + int64(len(entry.data))
+			}
+		})
+	}
+	return bytes
 }

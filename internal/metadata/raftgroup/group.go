@@ -39,6 +39,7 @@ type group struct {
 	disputed      bool   // a witness has seen what this node lacks, since the last timeline began
 	doubted       bool   // as disputed, but of this replica as a candidate, which may only have lagged
 	flushed       uint64 // the store would survive a crash with this index applied
+	logFull       bool   // it must take no more commands (see logmemory.go)
 	recoveryState RecoveryState
 	forgotten     *Position // where the log ended before its folder went back, until it has come that far again
 	// marked is set if the replica found its mark when it started, and no peer has known a later state of its node.

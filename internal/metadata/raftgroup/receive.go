@@ -96,7 +96,7 @@ func (g *group) gateLeader(from uint64, m *Message) {
 	if m.ForkedIncarnation == g.incarnation && m.Term == g.known.term {
 		g.leaveFork(m.Term)
 	}
-	if g.stopped.Load() || g.isChoked() || m.kind() == raftpb.MsgApp && g.answersUnseen(m.Index, m.Term) {
+	if g.stopped.Load() || g.isChoked() || g.logFull && len(m.Entries) > 0 || m.kind() == raftpb.MsgApp && g.answersUnseen(m.Index, m.Term) {
 		return
 	}
 	if m.kind() == raftpb.MsgHeartbeat {

@@ -18,8 +18,10 @@ type replicaLog struct {
 // A host keeps some hundred thousand entries. As objects of their own they would be half of the
 // garbage collector's work, so they lie side by side, and their data in blocks.
 type loggedEntry struct {
-	term           uint64
-	data           []byte
+	term uint64
+	data []byte
+	// bytesBefore is what the entries before it cost, from any beginning.
+	bytesBefore    int64
 	changesMembers bool
 }
 
@@ -64,7 +66,7 @@ func (l *replicaLog) add(record *Record) bool {
 	}
 	l.entries = l.entries[:record.FirstIndex-l.baseIndex-1]
 	for _, entry := range record.Entries {
-		l.entries = append(l.entries, loggedEntry{entry.Term, l.keep(entry.Data), entry.ChangesMembers})
+		l.entries = append(l.entries, loggedEntry{term: entry.Term, data: l.keep(entry.Data), changesMembers: entry.ChangesMembers, bytesBefore: l.bytesUpTo(l.lastIndex())})
 	}
 	return true
 }
@@ -102,11 +104,20 @@ func (l *replicaLog) checkpoint(group uint32, flushed uint64) *Record {
 }
 
 // bytesBetween returns what the entries after one index and up to another cost, as far as the log has them.
-func (l *replicaLog) bytesBetween(after, upTo uint64) (bytes int64) {
-	for index := max(after, l.baseIndex); index < min(upTo, l.lastIndex()); index++ {
-		bytes += entryOverheadBytes + int64(len(l.entries[index-l.baseIndex].data))
+func (l *replicaLog) bytesBetween(after, upTo uint64) int64 {
+	return max(l.bytesUpTo(upTo)-l.bytesUpTo(after), 0)
+}
+
+// bytesUpTo counts as loggedEntry.bytesBefore does.
+func (l *replicaLog) bytesUpTo(index uint64) int64 {
+	switch {
+	case len(l.entries) == 0:
+		return 0
+	case index < l.lastIndex():
+		return l.entries[max(index, l.baseIndex)-l.baseIndex].bytesBefore
 	}
-	return bytes
+	last := l.entries[len(l.entries)-1]
+	return last.bytesBefore + entryOverheadBytes + int64(len(last.data))
 }
 
 // compact forgets the entries up to flushed, but for the last retainBytes of them.

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/rpc"
@@ -54,7 +55,7 @@ func startRealCluster(tb testing.TB, segmentBytes int64) *realCluster {
 
 func (c *realCluster) start(i int, founding map[uint32][]uint64) {
 	logger, path := slog.New(slog.DiscardHandler), filepath.Join(c.path, address(uint64(i+1)))
-	store, storeErr := kv.OpenPebble(filepath.Join(path, "store"), raftgroup.SplitPointsAt([]byte("m")), logger)
+	store, storeErr := kv.OpenPebble(filepath.Join(path, "store"), raftgroup.SplitPointsAt([]byte("m")), budget.NoLimit, logger)
 	dir, dirErr := disk.Open(path)
 	if err := errors.Join(storeErr, dirErr); err != nil {
 		c.tb.Fatal(err)

@@ -44,6 +44,7 @@ func (h *Host) runTicker(ctx context.Context) {
 		h.coolsDown.Store(h.cooldown.Lasts(h.rt.Elapsed()))
 		h.gathering.crowded.Store(h.gathering.cooldown.Lasts(h.rt.Elapsed()))
 		h.tickStalls()
+		h.boundLog()
 		slow := false
 		for _, g := range h.allGroups() {
 			g.doUnsent(func() {

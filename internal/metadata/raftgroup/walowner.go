@@ -75,7 +75,7 @@ func (o *walOwner) Durable(writes []write) {
 
 // Checkpoint returns what the flushed store lacks, and forgets the entries before that.
 func (o *walOwner) Checkpoint() wal.Payload {
-	checkpoint, spareBytes := &Frame{}, o.host.config.CatchUpBytes
+	checkpoint, spare := &Frame{}, o.host.spareLog()
 	groups := o.host.allGroups()
 	bytes, allBytes := make([]int64, len(groups)), int64(0)
 	for i, g := range groups {
@@ -85,9 +85,7 @@ func (o *walOwner) Checkpoint() wal.Payload {
 	for i, g := range groups {
 		g.mu.Lock()
 		checkpoint.Records = append(checkpoint.Records, g.log.checkpoint(g.id, g.flushed))
-		retain, spent := g.retainBytes(usualRetention(o.host.config.RetainBytes, bytes[i], allBytes), spareBytes)
-		g.log.compact(g.flushed, retain)
-		spareBytes -= spent
+		g.log.compact(g.flushed, g.retainBytes(usualRetention(o.host.config.RetainBytes, bytes[i], allBytes), spare))
 		g.mu.Unlock()
 	}
 	return checkpoint
@@ -97,6 +95,7 @@ func (o *walOwner) Checkpoint() wal.Payload {
 // is small. That can take seconds, during which the log goes on writing to the full segment.
 func (h *Host) runCheckpoints(ctx context.Context) {
 	for h.rt.Wait(ctx, h.wal.Full(), task.Forever) && ctx.Err() == nil {
+		h.checkpointing.Store(true)
 		groups := h.allGroups()
 		for _, g := range groups {
 			hurry := func() { h.appliers.hurry(ctx, g.applier) }
@@ -115,6 +114,7 @@ func (h *Host) runCheckpoints(ctx context.Context) {
 		h.wal.Stretch(h.stretchedSegmentBytes())
 		h.wal.Rotate()
 		h.removeSparingly(ctx, obsolete)
+		h.checkpointing.Store(false)
 	}
 }
 

@@ -97,7 +97,7 @@ func fromRaftEntries(entries []*raftpb.Entry) []*Entry {
 
 func toRaftEntries(firstIndex uint64, entries []*Entry) []*raftpb.Entry {
 	return newRaftEntries(firstIndex, len(entries), func(i int) loggedEntry {
-		return loggedEntry{entries[i].Term, entries[i].Data, entries[i].ChangesMembers}
+		return loggedEntry{term: entries[i].Term, data: entries[i].Data, changesMembers: entries[i].ChangesMembers}
 	})
 }
 

@@ -15,9 +15,17 @@ type Snapshot struct {
 	// The rest is guarded by the table's mutex.
 	users int
 	// replaced has its versions of the files that have changed or cooled since.
-	replaced map[uint64]*version
+	replaced map[uint64]*keptVersion
 	// ids is nil until it is first needed.
 	ids []uint64
+}
+
+// keptVersion is one that only some snapshots still have.
+type keptVersion struct {
+	version
+	snapshots int
+	// bytes counts its pages too, as the file may lose them at any time.
+	bytes int64
 }
 
 // Snapshot returns the table as of the last Commit.
@@ -37,23 +45,34 @@ func (s *Snapshot) Close() {
 	t := s.table
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if s.users--; s.users == 0 {
-		t.snapshots = slices.DeleteFunc(t.snapshots, func(other *Snapshot) bool { return other == s })
+	if s.users--; s.users > 0 {
+		return
+	}
+	t.snapshots = slices.DeleteFunc(t.snapshots, func(other *Snapshot) bool { return other == s })
+	for _, kept := range s.replaced {
+		if kept.snapshots--; kept.snapshots == 0 {
+			t.keptBytes.Add(-kept.bytes)
+		}
 	}
 }
 
 // keepForSnapshots goes before a file's version is replaced.
 func (t *Table) keepForSnapshots(f *file) {
-	var kept *version
+	var kept *keptVersion
 	for i := len(t.snapshots) - 1; i >= 0 && f.since != 0 && t.snapshots[i].commits >= f.since; i-- {
 		s := t.snapshots[i]
 		if kept == nil {
-			kept = new(f.version)
+			kept = &keptVersion{version: f.version, bytes: int64(f.recordBytes)}
+			for _, p := range f.pages {
+				kept.bytes += int64(p.bytes())
+			}
+			t.keptBytes.Add(kept.bytes)
 		}
 		if s.replaced == nil {
-			s.replaced = map[uint64]*version{}
+			s.replaced = map[uint64]*keptVersion{}
 		}
 		s.replaced[f.id] = kept
+		kept.snapshots++
 	}
 }
 
@@ -61,7 +80,7 @@ func (s *Snapshot) get(id uint64) (version, bool) {
 	s.table.mu.Lock()
 	defer s.table.mu.Unlock()
 	if v := s.replaced[id]; v != nil {
-		return *v, true
+		return v.version, true
 	}
 	if f := s.table.byID[id]; f != nil && f.since <= s.commits {
 		return f.version, true

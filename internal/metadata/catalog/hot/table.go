@@ -15,6 +15,7 @@ package hot
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 	"unsafe"
 
@@ -24,7 +25,7 @@ import (
 
 // Limits say how much a table keeps. With the zero value it takes no file, and cools those that it has.
 type Limits struct {
-	// Bytes bounds its memory, less what open snapshots keep alive.
+	// Bytes bounds its memory. Open snapshots may keep as much again alive, and beyond that the table makes room for them.
 	Bytes int
 	// Pages bounds those of one file, and so the work of cooling it.
 	Pages int
@@ -44,6 +45,8 @@ type Table struct {
 	// commits counts the calls of Commit. snapshots are the open ones, oldest first.
 	commits   uint64
 	snapshots []*Snapshot
+	// keptBytes is the memory of the versions that they keep. The shard reads it without the mutex.
+	keptBytes atomic.Int64
 
 	// byName has the files whose names are known to be bound to them, and to nothing more.
 	byName nameIndex
@@ -97,6 +100,9 @@ func (t *Table) Files() int { return len(t.byID) }
 // Bytes is about their memory.
 func (t *Table) Bytes() int { return t.bytes }
 
+// usedBytes is what counts against the limit.
+func (t *Table) usedBytes() int { return t.bytes + max(int(t.keptBytes.Load())-t.Limits.Bytes, 0) }
+
 const recentBits = 8
 
 func (t *Table) recentSlot(id uint64) **file {
@@ -136,7 +142,7 @@ func (t *Table) Open(id uint64) *entry.Entry {
 func (t *Table) Put(w kv.Writer, id uint64, e *entry.Entry, stored bool, now int64) (kept bool) {
 	f := t.find(id)
 	switch {
-	case f == nil && stored && fits(e) && e.Progress.StagedExtents > 0 && t.bytes < t.Limits.Bytes/4*3: // The rest is for pages.
+	case f == nil && stored && fits(e) && e.Progress.StagedExtents > 0 && t.usedBytes() < t.Limits.Bytes/4*3: // The rest is for pages.
 		f = t.add(e, now)
 	case f == nil:
 		return false
@@ -177,7 +183,7 @@ func (t *Table) Cool(w kv.Writer, now int64, store func(id uint64, encoded []byt
 	const leastWork = 64
 	limits := t.Limits
 	for work := min(leastWork+2*len(t.changed), len(t.checks)); work > 0; work-- {
-		next, crowded := t.checks[0], t.bytes > limits.Bytes
+		next, crowded := t.checks[0], t.usedBytes() > limits.Bytes
 		if !crowded && now-next.at < int64(limits.Idle) {
 			return
 		}
