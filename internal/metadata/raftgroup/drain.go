@@ -97,7 +97,7 @@ func (g *group) send(m *raftpb.Message) {
 func (g *group) toWire(m *raftpb.Message) *Message {
 	message := fromRaftMessage(m)
 	message.Group, message.Incarnation, message.RecoveryState = g.id, g.incarnation, uint32(g.stateTowards(g.recovery()))
-	message.Voteless, message.Slow, message.Recovery = g.voteless(), g.host.IsSlow(), g.recovery()
+	message.Voteless, message.Slow, message.Recovery = g.voteless(), g.host.IsSlow() || g.isRotten(), g.recovery()
 	message.Marked = g.marked && g.recoveryState != Confirmed
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && message.Index == g.applied.Index {
 		message.LogTerm = g.applied.Term

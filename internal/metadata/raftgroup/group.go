@@ -64,6 +64,7 @@ type group struct {
 	arrears struct{ index, term uint64 }
 
 	known     known
+	rot       rot
 	timer     electionTimer
 	election  election
 	lead      *leadership // nil unless this replica leads

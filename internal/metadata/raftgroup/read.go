@@ -163,11 +163,12 @@ func (h *Host) view(g *group, timeout time.Duration) (*View, error) {
 		return nil, &NotLeaderError{}
 	}
 	defer h.leave()
+	applied := g.applier.appliedIndex.Load()
 	if !h.awaitWriteBack(g, timeout) {
 		return nil, &NotLeaderError{}
 	}
 	state, snapshot := g.applier.buffer.view(g.id, nil)
-	if state.Index == 0 { // Dropped a moment ago.
+	if state.Index == 0 || state.Index < applied { // It was dropped a moment ago, or has broken down with its batch open.
 		snapshot.Close()
 		return nil, &NotLeaderError{}
 	}

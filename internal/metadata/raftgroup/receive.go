@@ -65,7 +65,7 @@ func (h *Host) receiveAll(envelope *Envelope) {
 
 // receive is the gate: every message from a peer reaches the library through it.
 func (g *group) receive(from uint64, m *Message) {
-	if !g.gateRecovery(from, m.Recovery) {
+	if !g.gateRecovery(from, m.Recovery) || g.rot.broken && g.hearWhileBroken(m) {
 		return
 	}
 	if g.known.members.has(from) {

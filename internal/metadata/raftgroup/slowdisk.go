@@ -99,8 +99,8 @@ func (l *leadership) transfer(to uint64) {
 // handOverIfSlow has a slow leader pass its group on.
 func (g *group) handOverIfSlow() {
 	slower := g.judgeOwnPace()
-	g.lead.own().slow = g.host.IsSlow()
-	if slower || g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
+	g.lead.own().slow = g.host.IsSlow() || g.isRotten()
+	if slower || g.isRotten() || g.host.slowUntil.Load()-g.host.ticks.Load() >= handOverTicks {
 		g.handOverToFitVoter()
 	}
 }

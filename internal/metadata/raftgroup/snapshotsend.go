@@ -76,7 +76,10 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 		if export == nil || s.err != nil {
 			continue
 		}
-		if err := export(s.add); err != nil {
+		if err := export(s.add); errors.Is(err, sidefile.ErrDamaged) {
+			g.do(func() { g.noteUnreadableSnapshot(err) })
+			return err
+		} else if err != nil {
 			h.halt(err)
 			return err
 		}

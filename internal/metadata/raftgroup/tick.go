@@ -65,6 +65,10 @@ func (g *group) tick() {
 	g.ticks++
 	g.proposals.expire(g.ticks)
 	g.incoming.expire(g.ticks)
+	if g.rot.broken { // It neither campaigns, nor makes its host count as slow.
+		g.tickBroken()
+		return
+	}
 	g.tickApplying()
 	if g.releaseHeld(); g.lead != nil {
 		if len(g.lead.held) > 0 && g.lead.reads.asking == nil { // It needs another answer, perhaps after a pause.
