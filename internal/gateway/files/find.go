@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/lease"
@@ -155,7 +156,7 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, v *version) error {
 	found, weight := v.first, scanWeight(v.first)
 	found.Extents = nil
-	permit, err := f.scans.Acquire(ctx, flowKeyOf(ctx), weight)
+	permit, err := f.awaitScan(ctx, weight)
 	if err != nil {
 		return err
 	}
@@ -197,28 +198,43 @@ func (f *finder) fetchPages(ctx context.Context, shard uint32, fileQuery *catalo
 	return err
 }
 
+// awaitScan gives no turn to a reader that has hung up while it waited. Those who still wait would time out behind it, and leave in their turn.
+// One that need not wait is served, as it may have closed only its own half of the connection.
+func (f *finder) awaitScan(ctx context.Context, weight int64) (flow.Claim, error) {
+	if permit, ok := f.scans.TryAcquire(flowKeyOf(ctx), weight); ok {
+		return permit, nil
+	}
+	permit, err := f.scans.Acquire(ctx, flowKeyOf(ctx), weight)
+	if err == nil && sender.From(ctx).Left() {
+		permit.Release()
+		err = ErrOverloaded
+	}
+	return permit, err
+}
+
 // scan visits the pages of a layout. The version that its read has found stands, as long as the file has its bytes.
 // Otherwise a read of a busy log's end would grow while it waits for its turn and for the shard, and so make the next wait longer still (journal/coming-back-from-a-stall.md).
 func (f *finder) scan(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, found *catalog.Answer, visit func(*catalog.Answer) error) error {
 	if fileQuery.Detail || fileQuery.Period != nil {
-		return f.meta.Scan(ctx, shard, fileQuery, visit)
+		return f.meta.Scan(ctx, flowKeyOf(ctx), shard, fileQuery, visit)
 	}
 	asFound, then := fileQuery.CloneVT(), found.Result.Info
 	asFound.From, asFound.To = found.From, found.To
-	stands := false
-	err := f.meta.Scan(ctx, shard, asFound, func(page *catalog.Answer) error {
+	err := f.meta.Scan(ctx, flowKeyOf(ctx), shard, asFound, func(page *catalog.Answer) error {
 		now := page.Result.GetInfo() // All pages are of one view.
-		if stands = page.Outcome() == catalog.Outcome_OUTCOME_DONE && now.GetFile() == then.File && now.GetRewriteVersion() == then.RewriteVersion; !stands {
-			return nil // The shard keeps a view open until its last page is taken.
+		if page.Outcome() != catalog.Outcome_OUTCOME_DONE || now.GetFile() != then.File || now.GetRewriteVersion() != then.RewriteVersion {
+			return errRewritten
 		}
 		page.Result, page.Origin, page.Description = found.Result, found.Origin, found.Description
 		return visit(page)
 	})
-	if stands || err != nil {
+	if !errors.Is(err, errRewritten) {
 		return err
 	}
-	return f.meta.Scan(ctx, shard, fileQuery, visit)
+	return f.meta.Scan(ctx, flowKeyOf(ctx), shard, fileQuery, visit)
 }
+
+var errRewritten = errors.New("the file no longer has the bytes that its read has found")
 
 func layoutBytes(extents []*entry.Extent) (bytes int64) {
 	for _, x := range extents[min(fewExtents, len(extents)):] {

@@ -41,7 +41,7 @@ func (s *Server) scanAndFollow(ctx context.Context, request *ScanRequest) (*Resp
 			return response, err
 		}
 		return s.followPointer(ctx, request.FileQuery, response, scanOnRoute, func(shard uint32, query *catalog.FileQuery) rpc.Message {
-			return &ScanRequest{Shard: shard, FileQuery: query, Call: s.client.newCall()}
+			return &ScanRequest{Shard: shard, FileQuery: query, Key: request.Key, Call: s.client.newCall()}
 		}), nil
 	})
 }

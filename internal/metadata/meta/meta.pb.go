@@ -869,7 +869,9 @@ type ScanRequest struct {
 	FileQuery *catalog.FileQuery     `protobuf:"bytes,3,opt,name=file_query,json=fileQuery,proto3" json:"file_query,omitempty"`
 	Call      uint64                 `protobuf:"fixed64,10,opt,name=call,proto3" json:"call,omitempty"`
 	// See ForwardedRequest.
-	ForwardTo     uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	ForwardTo uint64 `protobuf:"varint,40,opt,name=forward_to,json=forwardTo,proto3" json:"forward_to,omitempty"`
+	// The access key against whose share of the node's views the scan counts. It needs protocol.SharedScans.
+	Key           string `protobuf:"bytes,1220,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -937,6 +939,13 @@ func (x *ScanRequest) GetForwardTo() uint64 {
 		return x.ForwardTo
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 // ClaimRequest asks for files to repack that no other repacker has been given.
@@ -2181,7 +2190,7 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"\xa4\x01\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\"\xb7\x01\n" +
 	"\vScanRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x12\n" +
 	"\x04scan\x18\x02 \x01(\x04R\x04scan\x128\n" +
@@ -2190,7 +2199,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x04call\x18\n" +
 	" \x01(\x06R\x04call\x12\x1d\n" +
 	"\n" +
-	"forward_to\x18( \x01(\x04R\tforwardTo\"o\n" +
+	"forward_to\x18( \x01(\x04R\tforwardTo\x12\x11\n" +
+	"\x03key\x18\xc4\t \x01(\tR\x03key\"o\n" +
 	"\fClaimRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\x05R\x05limit\x12\x14\n" +

@@ -3,13 +3,17 @@ package meta
 import (
 	"context"
 	"errors"
+	"maps"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
 
 const (
@@ -21,45 +25,51 @@ const (
 
 // scans are the views that long layouts are being read from.
 type scans struct {
+	// places shares those between access keys. A node may lead all shards, and serve any number of gateways.
+	places *flow.Limit
+
 	mu   sync.Mutex
-	open map[uint64]idleScan
+	idle map[uint64]openScan
 }
 
-type idleScan struct {
-	view  shardView
-	since time.Duration
+func newScans(rt task.Runtime) *scans {
+	return &scans{places: flow.NewLimit(rt, flow.Config{Capacity: maxScans, Queue: waitingForSlot, Wait: longestSlotWait}), idle: map[uint64]openScan{}}
 }
 
-// keep takes over a view, or closes it if there is no room.
-func (s *scans) keep(id uint64, view shardView, now time.Duration) bool {
+type openScan struct {
+	view      shardView
+	place     flow.Claim
+	idleSince time.Duration
+}
+
+func (o *openScan) close() {
+	o.view.Close()
+	o.place.Release()
+}
+
+// keep takes over a scan until its next page.
+func (s *scans) keep(id uint64, scan openScan, now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.open == nil {
-		s.open = map[uint64]idleScan{}
-	}
-	if len(s.open) >= maxScans {
-		view.Close()
-		return false
-	}
-	s.open[id] = idleScan{view, now}
-	return true
+	scan.idleSince = now
+	s.idle[id] = scan
 }
 
-func (s *scans) take(id uint64) (shardView, bool) {
+func (s *scans) take(id uint64) (openScan, bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	scan, ok := s.open[id]
-	delete(s.open, id)
-	return scan.view, ok
+	scan, ok := s.idle[id]
+	delete(s.idle, id)
+	return scan, ok
 }
 
 func (s *scans) closeIdle(now time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for id, scan := range s.open {
-		if now-scan.since > scanTimeout {
-			scan.view.Close()
-			delete(s.open, id)
+	for _, id := range slices.Sorted(maps.Keys(s.idle)) { // Their order decides who gets the places.
+		if scan := s.idle[id]; now-scan.idleSince > scanTimeout {
+			scan.close()
+			delete(s.idle, id)
 		}
 	}
 }
@@ -67,34 +77,36 @@ func (s *scans) closeIdle(now time.Duration) {
 func (s *scans) closeAll() { s.closeIdle(math.MaxInt64) }
 
 // scan answers with no page if the scan is lost, and the reader starts over.
-func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, error) {
-	var view shardView
+func (s *Server) scan(ctx context.Context, request *ScanRequest) (_ *Response, err error) {
+	var scan openScan
 	response, query := &Response{Scan: request.Scan}, request.FileQuery.Query()
 	class := s.limits.forLong(query)
+	class.key += flow.Key(request.Key)
 	if request.Scan == 0 {
-		var err error
-		if view, response.Answers, err = s.answer(ctx, request.Shard, class, query); err != nil {
+		if scan.place, err = s.scans.places.Acquire(ctx, flow.Key(request.Key), 1); err != nil {
 			return nil, err
 		}
 		response.Scan = s.rt.Random() | 1
+		scan.view, response.Answers, err = s.answer(ctx, request.Shard, class, query)
 	} else {
 		var ok bool
-		if view, ok = s.scans.take(request.Scan); !ok {
+		if scan, ok = s.scans.take(request.Scan); !ok {
 			return &Response{}, nil
 		}
 		response.Answers = make([]*catalog.Answer, 1)
-		if err := s.fillIn(ctx, view, class, []*catalog.Query{query}, response.Answers); err != nil {
-			return nil, err
-		}
-		if response.Answers[0] == nil { // It asks about another file, whose expiry this view can never settle.
-			view.Close()
-			return &Response{}, nil
-		}
+		err = s.fillIn(ctx, scan.view, class, []*catalog.Query{query}, response.Answers)
 	}
-	if !response.Answers[0].More {
-		view.Close()
-	} else if !s.scans.keep(response.Scan, view, s.rt.Elapsed()) {
-		return nil, raftgroup.ErrOverloaded
+	switch {
+	case err != nil:
+		scan.place.Release()
+		return nil, err
+	case response.Answers[0] == nil: // It asks about another file, whose expiry this view can never settle.
+		scan.close()
+		return &Response{}, nil
+	case response.Answers[0].More:
+		s.scans.keep(response.Scan, scan, s.rt.Elapsed())
+	default:
+		scan.close()
 	}
 	return response, nil
 }
@@ -102,9 +114,12 @@ func (s *Server) scan(ctx context.Context, request *ScanRequest) (*Response, err
 // ErrScanLost means that a scan's leader is gone. The layout must be read anew.
 var ErrScanLost = errors.New("the view that a layout was being read from is gone")
 
-// Scan visits all pages of a file query. They come from one log index.
-func (c *Client) Scan(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery, visit func(*catalog.Answer) error) error {
+// Scan visits all pages of a file query, on behalf of an access key. They come from one log index.
+func (c *Client) Scan(ctx context.Context, key flow.Key, shard uint32, fileQuery *catalog.FileQuery, visit func(*catalog.Answer) error) error {
 	request := &ScanRequest{Shard: shard, FileQuery: fileQuery.CloneVT()}
+	if c.Roster().Allows(protocol.SharedScans) {
+		request.Key = string(key)
+	}
 	for {
 		request.Call = c.newCall()
 		response, _, err := c.call(ctx, request.Shard, scanRoute, request, attemptTimeout)
@@ -118,9 +133,21 @@ func (c *Client) Scan(ctx context.Context, shard uint32, fileQuery *catalog.File
 		if followed := page.Result.GetPointer(); followed != nil {
 			request.Shard, request.FileQuery = entry.ShardOf(followed.File), queryAt(followed, request.FileQuery)
 		}
-		if err := visit(page); err != nil || !page.More {
+		if err = visit(page); !page.More {
 			return err
 		}
-		request.Scan, request.FileQuery.From = response.Scan, page.Extents[len(page.Extents)-1].End()
+		if request.Scan = response.Scan; err != nil {
+			c.giveUpScan(ctx, request)
+			return err
+		}
+		request.FileQuery.From = page.Extents[len(page.Extents)-1].End()
 	}
+}
+
+// giveUpScan asks for an empty last page, which closes the view. If that fails, scanTimeout does.
+func (c *Client) giveUpScan(ctx context.Context, request *ScanRequest) {
+	ctx, cancel := c.rt.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	defer cancel()
+	request.Call, request.FileQuery.From, request.FileQuery.To = c.newCall(), entry.MaxSize, entry.MaxSize
+	_, _, _ = c.call(ctx, request.Shard, scanRoute, request, attemptTimeout)
 }
