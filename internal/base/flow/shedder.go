@@ -26,8 +26,8 @@ type Shedder struct {
 	queue    Turns[*Permit]
 	// ticking is set while a timer will look at the queue, which otherwise moves only when a request comes or goes.
 	ticking bool
-	// keys counts those that have permits.
-	keys int
+	// keys counts those that have permits, and writes the writes of those.
+	keys, writes int
 	// askers counts only while there is a backlog.
 	askers askers
 }
@@ -129,6 +129,7 @@ func (s *Shedder) Sheds(key Key, writes int) bool {
 }
 
 // refuses spares a key that has less than an equal share, so that the excess is taken from those who cause it.
+// That is a share of all that is under way, as a limit that has just been imposed is far below that.
 // Behind a backlog, too few may be in flight to show the shares.
 func (s *Shedder) refuses(key Key, ownWrites int, now time.Duration) bool {
 	o := &s.overload
@@ -150,7 +151,7 @@ func (s *Shedder) refuses(key Key, ownWrites int, now time.Duration) bool {
 	}
 	// A few long batches fill the limit. A short request beside them waits, unless so many like it would fill the limit too.
 	requests := o.requests + s.queue.Len()
-	full := !o.hasRoom(now) && writes*s.keys > o.limit && requests >= sparedRequests && requests*ownWrites >= leastLimit
+	full := !o.hasRoom(now) && writes*s.keys > max(o.limit, s.writes) && requests >= sparedRequests && requests*ownWrites >= leastLimit
 	if !full && (!o.backlogged(now) || !s.askers.hasShare(key)) {
 		return false
 	}
@@ -171,6 +172,7 @@ func (s *Shedder) letIn(p *Permit, a *account, now time.Duration) bool {
 	if s.noteAsker(a.key); a.writes == 0 {
 		s.keys++
 	}
+	s.writes += p.writes
 	if a.writes += p.writes; s.queue.Len() > 0 || !s.overload.hasRoom(now) {
 		return false
 	}
@@ -215,6 +217,7 @@ func (p *Permit) Release() {
 	s, l, now := p.shedder, p.shedder.Limit, p.shedder.Limit.rt.Elapsed()
 	l.mu.Lock()
 	a := l.account(p.claim.key)
+	s.writes -= p.writes
 	if a.writes -= p.writes; a.writes == 0 {
 		s.keys--
 	}

@@ -127,11 +127,7 @@ func (s *Stager) CommitIngested(key flow.Key, gate Gate, writes ...Write) {
 }
 
 func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
-	writes := max(len(r.writes), 1)
-	if r.ingested { // Its cost goes by its bytes, and not by the number of files.
-		writes = 1
-	}
-	permit, err := s.admission.Acquire(context.Background(), key, writes, int64(min(weight, QueueBytes/2)))
+	permit, err := s.admission.Acquire(context.Background(), key, r.cost(), int64(min(weight, QueueBytes/2)))
 	if err != nil {
 		refuse(r.writes, flow.ErrOverloaded)
 		return
@@ -157,6 +153,17 @@ func (s *Stager) serve(r *request, q *queue, key flow.Key, weight int) {
 	*r = request{done: r.done}
 	requests.Put(r)
 }
+
+// cost is how many short appends would take a gateway as long.
+func (r *request) cost() int {
+	if r.ingested {
+		return IngestedWrites(r.bytes)
+	}
+	return max(len(r.writes), 1)
+}
+
+// IngestedWrites is how many short appends cost as much as so many bytes of log records, however many files those go to.
+func IngestedWrites(bytes int) int { return max(bytes>>10, 1) }
 
 // enqueue takes a request that has been admitted.
 func (s *Stager) enqueue(r *request, q *queue, key flow.Key) {

@@ -60,6 +60,8 @@ type Service struct {
 	computing *flow.Limit
 	// emergencySlab takes the audit trail while the cluster is full.
 	emergencySlab *chunks.SlabWriter
+	// decodingCores is for the records of ingest, and for compressed bodies.
+	decodingCores *flow.Limit
 	// smallWrites is the stager's admission.
 	smallWrites *flow.Shedder
 }

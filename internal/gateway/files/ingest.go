@@ -77,6 +77,9 @@ func (i *Ingest) Confirm() { i.next = 0 }
 
 // WithRecords reads a body whose length is -1 if unknown, and lends it to use, which claims any further memory that it needs.
 func (s *Service) WithRecords(ctx context.Context, body io.Reader, length int64, use func(data []byte, memory *flow.Claim) error) error {
+	if s.smallWrites.Sheds(flowKeyOf(ctx), appends.IngestedWrites(int(length))) { // Most of its cost comes before its appends.
+		return ErrOverloaded
+	}
 	memory := buffer{pool: &s.buffers, claim: s.ingestMemory.Claim(flowKeyOf(ctx))}
 	defer memory.release()
 	data, err := memory.gatherWhole(ctx, body, length, MaxIngestBytes, ErrLongRecords)
@@ -84,6 +87,11 @@ func (s *Service) WithRecords(ctx context.Context, body io.Reader, length int64,
 		return err
 	}
 	return use(data, &memory.claim)
+}
+
+// IngestCore returns the core that a request must hold while it decodes its records.
+func (s *Service) IngestCore(ctx context.Context) flow.Core {
+	return s.decodingCores.Core(flowKeyOf(ctx))
 }
 
 var errOtherRouting = errors.New("an earlier attempt has sorted the records in another way")

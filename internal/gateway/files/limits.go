@@ -2,10 +2,12 @@ package files
 
 import (
 	"context"
+	"runtime"
 	"time"
 
 	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -58,6 +60,7 @@ func (s *Service) setLimits(memory budget.Memory) {
 	s.finder.scans = limit(scanCapacity, turnWait)
 	s.layouts = limit(4, turnWait)
 	s.computing = limit(computingCores, turnWait)
+	s.decodingCores = limit(int64(min(task.Cores(), runtime.GOMAXPROCS(0))), turnWait)
 }
 
 // Limits visits the limits by name, for metrics. Those of the shards share a name.
@@ -68,6 +71,7 @@ func (s *Service) Limits(visit func(name string, limit *flow.Limit)) {
 		"decoding_memory": s.decodingMemory, "small_writes": s.smallWrites.Limit, "fetches": s.fetcher.fetches, "follows": s.follows,
 		"listings": s.lister.listings, "long_layouts": s.finder.scans, "layout_requests": s.layouts, "stranded_writes": s.committer.stranded,
 		"ingest_memory": s.ingestMemory, "follow_memory": s.watcher.memory, "short_fetches": s.fetcher.shortFetches, "checksum_cores": s.computing,
+		"decoding_cores": s.decodingCores,
 	} {
 		visit(name, limit)
 	}

@@ -72,7 +72,7 @@ func (l *loop) addEnding(s *session) { l.add(&l.ending, flow.NoKey, s) }
 func (l *loop) add(to *flow.Turns[*session], key flow.Key, s *session) {
 	l.mu.Lock()
 	to.Push(key, s, 1)
-	recruits := l.ending.Len()+l.arrived.Len() > l.workers*turnSessions && l.workers < runtime.NumCPU()
+	recruits := l.ending.Len()+l.arrived.Len() > l.workers*turnSessions && l.workers < task.Cores()
 	if recruits {
 		l.workers++
 	}

@@ -116,7 +116,12 @@ func (a *attempt) sort(ctx context.Context, routing string) error {
 	}
 	a.batch.release()
 	a.memory.Shrink(a.memory.Held() - a.bodyBytes)
-	a.batch = newBatch(t, a.Protocol, arrival, &allowance{ctx: ctx, claim: a.memory})
+	allowed := &allowance{ctx: ctx, claim: a.memory, core: a.service.IngestCore(ctx)}
+	if err := allowed.core.Take(ctx); err != nil {
+		return err
+	}
+	defer allowed.core.Leave()
+	a.batch = newBatch(t, a.Protocol, arrival, allowed)
 	a.batch.beforeWholeLines = !wholeLines
 	return a.Protocol.fill(a.batch, a.data, a.ContentType, a.Encoding)
 }

@@ -17,10 +17,11 @@ const (
 	usualLineBytes = 2 << 10
 )
 
-// allowance claims a request's memory in steps.
+// allowance claims a request's memory in steps. Each step also gives other keys a turn at its core.
 type allowance struct {
 	ctx   context.Context
 	claim *flow.Claim
+	core  flow.Core
 	spare int
 	// lineBytes is the longest line for which the decoder's buffers are claimed.
 	lineBytes int
@@ -31,9 +32,19 @@ func (b *batch) claim(bytes int) bool {
 	m := b.memory
 	for m.spare -= bytes; m.spare < 0 && b.err == nil; {
 		step := min(max(-m.spare, leastStepBytes), mostStepBytes)
-		m.spare, b.err = m.spare+step, m.claim.Grow(m.ctx, int64(step))
+		m.spare, b.err = m.spare+step, m.grow(int64(step))
 	}
 	return b.err == nil
+}
+
+func (m *allowance) grow(bytes int64) error {
+	if !m.claim.TryGrow(bytes) {
+		m.core.Leave() // Those who have the memory may be waiting for it.
+		if err := m.claim.Grow(m.ctx, bytes); err != nil {
+			return err
+		}
+	}
+	return m.core.Take(m.ctx)
 }
 
 // mayBuild reports whether a decoder may put a line, or a part of one, together in its buffers. It claims those first.
