@@ -14,6 +14,7 @@
   and 500 times the smallest. That breaks the bound on a gateway's memory, and a gateway that runs out of it shuts out everybody, the operator too. So it was not kept.
 - **Adding only a little** was weighed too: one small claim for each key that holds nothing, up to an eighth of the limit. That would pass the test, whose claims weigh one. But a large read or write would still be shut out by 30 keys,
   and a gateway's bound on memory would rise by an eighth.
+- **Keeping the last 80th for keys that hold nothing** was worked out later. It would take 180 more keys to fill `requests`, and so pass the test. But one first claim of 3 MiB fills that part of `write_memory`, and a limit of 32 has no such part.
 - **Taking it** means ending requests that were admitted. A read may break only if its gateway or its client stalls, and a body that has arrived whole must be carried out. So those promises forbid it.
 
 Only a quota for each key, set by the operator, would avoid all three, and that is a new feature. No data is lost and no answer is wrong: the others get 429, the operator can get in, and the log names keys to revoke.

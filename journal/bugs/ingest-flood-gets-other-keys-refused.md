@@ -1,0 +1,17 @@
+# A flood of ingest was never shed, and other keys were refused for it
+
+**Found by** an outside test of fair shares.
+
+**How it showed.** Beside a shipper that sent 600,000 lines a second, a steady key got 429 for up to a third of its appends. The shipper got none.
+
+**Cause.** There were three.
+
+- An ingested request counted as one write, whatever its size, and only after it had been decoded.
+- Any number of requests were decoded at once, so each step of another key's append queued behind them.
+- A key was refused once it had more than an equal share of the shedder's limit. A limit that has just been imposed is far below what is under way, so a key with a seventh of that was refused too.
+
+**Fix.** A KiB of records counts as a write, and the shedder is asked before the body is read. Decoding holds one of `ingest_cores`, and gives it up every 10 ms. An equal share is one of all that is under way.
+
+**Tests.** `TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot`, `TestLongWorkGivesItsCoreUpByTheClock`.
+
+**Cost.** One key decodes on at most 70 % of a gateway's cores.
