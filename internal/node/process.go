@@ -10,6 +10,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/disk"
 	"fernhill.example/quarry/internal/base/flow"
@@ -60,8 +61,12 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		return err
 	}
 	defer peers.Close()
+	callBytes := int64(rpc.NoMemoryBound) // The long calls of other roles have limits of their own.
+	if c.Role == config.Store {
+		callBytes = w.Memory.Of(budget.Transfers)
+	}
 	n.jobs = append(n.jobs, func(ctx context.Context) error {
-		return rpc.ServeRestricting(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()), n.guard.Restricts)
+		return rpc.ServeRestricting(ctx, peers, identity.PeerTLS(), metrics.MeasureCalls(registry, n.Handlers()), callBytes, n.guard.Restricts)
 	})
 	admission := httpserver.NewAdmission(n.Runtime, httpConnections(c.Role, w.Memory))
 	admission.AwaitRequests = c.Role != config.Gateway

@@ -10,7 +10,7 @@
 - Any number of requests were decoded at once, so each step of another key's append queued behind them.
 - A key was refused once it had more than an equal share of the shedder's limit. A limit that has just been imposed is far below what is under way, so a key with a seventh of that was refused too.
 
-**Fix.** A KiB of records counts as a write, and the shedder is asked before the body is read. Decoding holds one of `ingest_cores`, and gives it up every 10 ms. An equal share is one of all that is under way.
+**Fix.** A KiB of records counts as a write, and the shedder is asked before the body is read. Decoding holds one of `decoding_cores`, and gives it up every 10 ms. An equal share is one of all that is under way.
 
 **Tests.** `TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot`, `TestLongWorkGivesItsCoreUpByTheClock`.
 

@@ -5,7 +5,7 @@ import "fmt"
 // role sums up the shares of one kind of node.
 type role struct{ mibPerGiB int64 }
 
-var gateway, meta, repacker role
+var gateway, meta, repacker, store role
 
 // A gateway's shares. docs/limits.md has the names under which operators see them.
 var (
@@ -46,10 +46,12 @@ var (
 	// KeptLog is the entries before those, which each replica keeps in case a peer lags.
 	KeptLog = meta.share(48, 384)
 	// AbsentLog is what a leader keeps beyond that for replicas that lag or are down, and CatchUpLog for those that it has sent a snapshot.
-	AbsentLog  = meta.share(48, 1024)
-	CatchUpLog = meta.share(128, 2048)
+	AbsentLog  = meta.share(32, 1024)
+	CatchUpLog = meta.share(112, 2048)
 	// Receipts is their index. The rest of it lies in files, which the kernel caches as it can.
-	Receipts = meta.share(80, 16<<10)
+	Receipts = meta.share(48, 16<<10)
+	// Watches is the gateways' calls that wait for a file to change. Beyond it, they ask again and again.
+	Watches = meta.share(64, 512)
 )
 
 // A repacker's shares.
@@ -59,6 +61,9 @@ var (
 	// Rounds is the bytes that are being read, compressed and written.
 	Rounds = repacker.share(320, 1280)
 )
+
+// Transfers is a store's one share: the bytes that wait to be written, and those that its readers have yet to take.
+var Transfers = store.share(512, 16<<10)
 
 // share adds a row to a role's table, and asserts that the table still fits.
 func (r *role) share(mibPerGiB, mostMiB int64) Share {

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"context"
+	"errors"
 	"sync"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -27,6 +28,8 @@ type caller struct {
 	ctx     context.Context
 	class   TrafficClass
 	account *account
+	// key is the peer's in the server's memory.
+	key flow.Key
 	// end breaks the connection.
 	end    context.CancelFunc
 	outbox *outbox
@@ -38,7 +41,7 @@ type caller struct {
 }
 
 func newCaller(ctx context.Context, s *server, class TrafficClass, a *account, end context.CancelFunc) *caller {
-	c := &caller{server: s, ctx: ctx, class: class, account: a, end: end, outbox: newOutbox(&s.buffers), calls: a.calls, replies: a.replies}
+	c := &caller{server: s, ctx: ctx, class: class, account: a, key: flow.Key(CallerOf(ctx).Name), end: end, outbox: newOutbox(&s.buffers), calls: a.calls, replies: a.replies}
 	if !a.restricted {
 		limit := flow.Config{Capacity: maxSmallBytes}
 		if class == Bulk {
@@ -76,8 +79,9 @@ func (c *caller) take(record incoming) error {
 }
 
 func (c *caller) start(request incoming) error {
-	claim := c.calls.Claim(flow.NoKey)
-	if request.skipped || !claim.TryGrow(c.account.weigh(len(request.body))) {
+	claim, memory := c.calls.Claim(flow.NoKey), c.server.memory.Claim(c.key)
+	if request.skipped || !claim.TryGrow(c.account.weigh(len(request.body))) || !takeIfLong(&memory, cap(request.body)) {
+		claim.Release()
 		return c.put(c.ctx, Small, outgoing{kind: kindBusy, id: request.id})
 	}
 	ctx := c.ctx
@@ -87,11 +91,16 @@ func (c *caller) start(request incoming) error {
 		if _, taken := c.cancels.LoadOrStore(request.id, cancel); taken {
 			cancel()
 			claim.Release()
+			memory.Release()
 			return errMalformed // One of the two contexts would never be released.
 		}
 	}
-	c.server.workers.Start(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim})
+	c.server.workers.Start(call{caller: c, ctx: ctx, handler: c.server.handler(request.route), request: request, claim: claim, memory: memory})
 	return nil
+}
+
+func takeIfLong(memory *flow.Claim, bytes int) bool {
+	return bytes < longBytes || memory.TryGrow(int64(bytes))
 }
 
 func (c *caller) cancel(id uint64) {
@@ -107,11 +116,14 @@ type call struct {
 	handler Handler
 	request incoming
 	claim   flow.Claim
+	// memory is for its request and its answer, until that has been sent.
+	memory flow.Claim
 }
 
 // serve runs on a worker, which also writes the answer. While it waits for the peer, it holds nothing but what is the peer's own.
 func (c call) serve() {
 	defer c.claim.Release()
+	defer c.memory.Release()
 	switch {
 	case c.caller.class == Bulk:
 		c.serveBulk()
@@ -163,12 +175,18 @@ func (c call) send(reply outgoing) {
 	}
 }
 
+var errNoMemory = errors.New("the node has no memory for the answer, as its peers have yet to take earlier ones")
+
 // answer runs the handler.
-func (c call) answer() outgoing {
+func (c *call) answer() outgoing {
 	var reply outgoing
 	response, err := c.handler(c.ctx, c.request.body)
 	if err == nil {
 		reply, err = newOutgoing(kindReply, "", response)
+	}
+	if err == nil && !takeIfLong(&c.memory, reply.bodyBytes) {
+		reply.recycle()
+		err = errNoMemory
 	}
 	if err != nil {
 		kind, text := kindFailure, errorText(err.Error())

@@ -12,17 +12,20 @@ import (
 func restrictedPair(t *testing.T, mux Mux) (*pair, *atomic.Bool) {
 	p, restricted := newPair(t, mux), &atomic.Bool{}
 	restricted.Store(true)
+	p.serveRestricting(NoMemoryBound, func(Identity) bool { return restricted.Load() })
+	return p, restricted
+}
+
+// serveRestricting has the client call another server, with the same handlers.
+func (p *pair) serveRestricting(memoryBytes int64, restricts func(Identity) bool) {
 	listener, served := listen("127.0.0.1:0"), make(chan error)
 	p.address = listener.Addr().String()
-	go func() {
-		served <- ServeRestricting(t.Context(), listener, p.config, mux, func(Identity) bool { return restricted.Load() })
-	}()
-	t.Cleanup(func() {
+	go func() { served <- ServeRestricting(p.Context(), listener, p.config, p.mux, memoryBytes, restricts) }()
+	p.Cleanup(func() {
 		if err := <-served; err != nil {
-			t.Error(err)
+			p.Error(err)
 		}
 	})
-	return p, restricted
 }
 
 func (p *pair) connect(class TrafficClass) (connection, *outbox) {

@@ -18,6 +18,8 @@ const (
 	maxHandshakes = 1024
 	// maxBulkCalls bounds the bulk calls that a server works on. Others wait for their turn.
 	maxBulkCalls = 256
+	// longBytes is from where a request or an answer counts against the server's memory. The bounds of its connection do for shorter ones.
+	longBytes = 64 << 10
 )
 
 type server struct {
@@ -28,19 +30,26 @@ type server struct {
 	handshakes *flow.ConnLimit
 	bulkCalls  *flow.Limit
 	accounts   accounts
+	// memory is shared by the peers, however many they are.
+	memory *flow.Limit
 }
 
 // Serve answers the peers that config accepts until ctx ends, which is no
 // error, or the TCP listener fails. It closes the listener, ends the handlers'
 // contexts, and returns once they all have.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux) error {
-	return ServeRestricting(ctx, listener, config, mux, func(Identity) bool { return false })
+	return ServeRestricting(ctx, listener, config, mux, NoMemoryBound, func(Identity) bool { return false })
 }
+
+// NoMemoryBound is more than any server has.
+const NoMemoryBound = 1 << 50
 
 // ServeRestricting is Serve that lets some peers take only a little memory, and none of the others' turns.
 // It asks about each peer when that connects, and again and again afterwards.
-func ServeRestricting(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux, restricts func(Identity) bool) error {
+// The long requests and answers of all peers together take at most memoryBytes, and further ones fail.
+func ServeRestricting(ctx context.Context, listener net.Listener, config *tls.Config, mux Mux, memoryBytes int64, restricts func(Identity) bool) error {
 	s := &server{config: config, mux: mux, handshakes: flow.NewConnLimit(maxHandshakes), bulkCalls: flow.NewSemaphore(task.System(), maxBulkCalls)}
+	s.memory = flow.NewLimit(task.System(), flow.Config{Capacity: memoryBytes})
 	s.accounts.restricts, s.accounts.of = restricts, map[Identity]*account{}
 	s.workers = task.NewWorkers(call.serve)
 	defer s.workers.Stop()

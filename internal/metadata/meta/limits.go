@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -26,12 +27,12 @@ const (
 // queryLimits count requests.
 type queryLimits struct{ lookups, long, watches *flow.Limit }
 
-func newQueryLimits(rt task.Runtime) queryLimits {
+func newQueryLimits(rt task.Runtime, memory budget.Memory) queryLimits {
 	longSlots := int64(min(max(runtime.GOMAXPROCS(0)/2, fewestLongSlots), mostLongSlots))
 	return queryLimits{
 		lookups: flow.NewLimit(rt, flow.Config{Capacity: lookupSlots, Queue: maxWatches, Wait: longestSlotWait}),
 		long:    flow.NewLimit(rt, flow.Config{Capacity: longSlots, Queue: waitingForSlot, Wait: longestSlotWait}),
-		watches: flow.NewLimit(rt, flow.Config{Capacity: maxWatches}),
+		watches: flow.NewLimit(rt, flow.Config{Capacity: memory.Scale(budget.Watches, maxWatches)}),
 	}
 }
 
