@@ -55,6 +55,9 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 			if _, known := indexSettings[edit.index]; !known && cmd.Flags().Changed("index") {
 				return usagef("give --index, --index=false or --index=inherit")
 			}
+			if err := edit.checkRetention(); err != nil {
+				return err
+			}
 			if err := edit.confirmRetention(cmd); err != nil {
 				return err
 			}
@@ -79,7 +82,7 @@ func (a *app) bucketRuleCommand() *cobra.Command {
 	cmd.Flags().StringVar(&edit.index, "index", "", "index the files' lines for grep, those that exist too; or with =false not even ingested ones, or =inherit")
 	cmd.Flags().Lookup("index").NoOptDefVal = "true"
 	// --retain is off by default, as it cannot be taken back: client.Rule says when to set it (journal/retention.md).
-	cmd.Flags().Var(&edit.retain, "retain", "`time` after a file's last write for which it can only grow, or \"none\" to cover no further files")
+	cmd.Flags().Var(&edit.retain, "retain", "`time` with its unit, such as 2555d, for which a file can only grow after its last write, or \"none\" to cover no further files")
 	cmd.Flags().BoolVar(&edit.yes, "yes", false, "set a retention without asking")
 	settings := []string{"ttl", "anchor", "cold-after", "existing", "index", "retain"}
 	for _, setting := range settings {

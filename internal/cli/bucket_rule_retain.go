@@ -4,11 +4,38 @@ import (
 	"bufio"
 	"fmt"
 	"strings"
+	"time"
+	"unicode"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/input"
 )
+
+// needsUnit refuses a bare number as a time that protects files. It is far more often meant
+// as days than as seconds, and the mistake shows only when a file is missed.
+func needsUnit(flag, text string) error {
+	if _, err := input.Duration(text); err != nil {
+		return usagef("%s needs a unit here: write %[2]sd for days, or %[2]ss for seconds", flag, input.Name(text))
+	}
+	return nil
+}
+
+// checkRetention refuses a time that has two meanings, or is too long.
+func (e *ruleEdit) checkRetention() error {
+	number, inM := strings.CutSuffix(input.Name(e.retain.text), "m")
+	switch {
+	case e.retain.seconds == 0:
+		return nil
+	case e.retain.seconds > int64(entry.MaxTTL/time.Second):
+		return usagef("--retain takes at most 100y")
+	case inM && !strings.ContainsFunc(number, unicode.IsLetter):
+		return usagef("--retain %[1]sm could mean months: write those in days, such as 180d, or %[1]smin for minutes", number)
+	}
+	return needsUnit("--retain", e.retain.text)
+}
 
 // confirmRetention asks before a retention is set. Anything but a yes, such as the end of the input, is a no.
 func (e *ruleEdit) confirmRetention(cmd *cobra.Command) error {
@@ -37,6 +64,9 @@ func (e *ruleEdit) warnOfRetention(cmd *cobra.Command, before, after []client.Ru
 		warnf(cmd, "files under %s are still retained for %s, by a wider rule", files, formatRuleTime(has))
 	case e.ttl.seconds != 0 && has > e.ttl.seconds:
 		warnf(cmd, "files under %s do not expire before their retention of %s has ended", files, formatRuleTime(has))
+	}
+	if e.existing && max(had, has) > 0 {
+		warnf(cmd, "--existing has not shortened the lives of the files that are retained now")
 	}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/internal/gateway/ingest"
 )
@@ -139,9 +140,10 @@ func trashSetting(text string) (*int64, error) {
 	} else if span%time.Second != 0 {
 		return nil, usagef("--trash takes whole seconds, as in 90s or 7d, or none")
 	}
-	// A small number without a unit is far more often meant as days, and the mistake shows only when a file is missed.
-	if _, err := input.Duration(text); err != nil && span <= 366*time.Second {
-		return nil, usagef("--trash needs a unit here: write %[1]dd for days, or %[1]ds for seconds", span/time.Second)
+	if span/time.Second <= entry.MaxTTL/(24*time.Hour) { // Otherwise a bare number cannot mean days.
+		if err := needsUnit("--trash", text); err != nil {
+			return nil, err
+		}
 	}
 	return new(int64(span / time.Second)), nil
 }
