@@ -14,6 +14,8 @@ type Description struct {
 	RulingPresumed bool `json:"ruling_presumed,omitzero"`
 	// TrashAs is the last name that the file had in a bucket whose trash still takes it, or "?" if that is unknown.
 	TrashAs string `json:"trash_as,omitempty"`
+	// TrashAsGuest says that this name was a guest, so that its trash gets no right to the file.
+	TrashAsGuest bool `json:"trash_as_guest,omitzero"`
 	// Created is the time of the last put, and Modified that of the last change of content.
 	Created  time.Time `json:"created"`
 	Modified time.Time `json:"modified"`

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 )
 
@@ -158,6 +159,21 @@ func (c *Client) ImportRange(ctx context.Context, name string, offset int64, dat
 	r := c.adminChange(http.MethodPatch, "/v1/files/"+name)
 	r.body = bytesPayload(data)
 	return c.importStep(ctx, r, fmt.Sprint("import-offset=", offset), options)
+}
+
+// MaxLostImport is the most that [Client.ImportLost] takes. No extent is longer.
+const MaxLostImport = 8 << 20
+
+// ImportLost puts back the bytes of some whole extents that are lost, also in a retained file. It does nothing if they can all be read.
+// The times are those of just these bytes. It fails with [ErrBadRequest] unless the cluster can tell that the file has had them.
+func (c *Client) ImportLost(ctx context.Context, name string, offset int64, data, times []byte) error {
+	head, err := json.Marshal(Import{Size: int64(len(data)), Times: times})
+	if err != nil {
+		return err
+	}
+	r := c.adminChange(http.MethodPatch, "/v1/files/"+name)
+	r.body, r.slowAnswer = bytesPayload(slices.Concat(head, []byte("\n"), data)), true
+	return c.importStep(ctx, r, fmt.Sprint("import-offset=", offset, "&lost"), nil)
 }
 
 func (c *Client) importStep(ctx context.Context, r *request, query string, options []WriteOption) error {

@@ -21,6 +21,8 @@ const (
 	encodingHeader    = "Content-Encoding"
 	mtimeHeader       = "Quarry-Mtime"
 	batchPath         = "/v1/appends"
+	// userAgent has the version of the cluster whose settings this package knows.
+	userAgent = "quarry/12"
 )
 
 // request is what is kept from one attempt to the next.
@@ -244,6 +246,7 @@ func (r *request) headers() (http.Header, error) {
 	header.Set("Authorization", "Bearer "+r.token)
 	// Otherwise http.Transport unzips a file that is stored with gzip, and sizes and offsets no longer fit.
 	header.Set("Accept-Encoding", "identity")
+	header.Set("User-Agent", userAgent)
 	for name, values := range header {
 		if strings.ContainsFunc(values[0], func(c rune) bool { return c < ' ' && c != '\t' || c == 0x7f }) {
 			return nil, fmt.Errorf("%w: %s has a control character", ErrBadRequest, name)

@@ -167,6 +167,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [a backup's memory](backup-memory.md)
 - [the trash](trash.md)
 - [retention](retention.md)
+- [what a retention allows](what-a-retention-allows.md)
 - [usage and quotas](quotas.md)
 - [the change feed](change-feed.md)
 - [the feed of a prefix](prefix-feed.md)

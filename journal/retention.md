@@ -14,7 +14,7 @@ The first two were rejected by argument, and not measured.
 | **A span in each file** | The end is the last write plus that, so an append stores nothing new. It looks at the rules only if the retention has run out |
 
 Files that exist come under a new retention as they follow [a longer lifetime](files-follow-rules.md): by a record that is applied when an entry is loaded.
-Its records have a mark before the prefix, because other names count: a guest link has no say in a life, but a name under a retention must not lead to other bytes tomorrow.
+Its records have a mark before the prefix, because [other names count](what-a-retention-allows.md) than for a life.
 They come before the lifetimes of the same change, or `existing` would end the files that the same request retains.
 
 The longest matching rule counts, and not the longest prefix. Otherwise a second rule would be a quiet way to exempt new files.

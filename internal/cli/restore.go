@@ -14,6 +14,7 @@ import (
 
 	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/internal/backup"
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/copying"
 	"fernhill.example/quarry/internal/localtree"
 	"fernhill.example/quarry/internal/restore"
@@ -35,6 +36,8 @@ type restoreRun struct {
 	buckets restore.Buckets
 	counts  map[restore.Result]int64
 	damaged bool
+	// trail is a bucket in which the backup has files of an audit trail.
+	trail string
 	// rebuilds is set if all of the backup goes into another cluster than its own.
 	rebuilds bool
 }
@@ -170,7 +173,10 @@ func (r *restoreRun) restore(ctx context.Context, cmd *cobra.Command, selection 
 		if err := r.restoreFiles(ctx, cmd, selection, restore.IntoClusterBy(c, policy)); err != nil {
 			return err
 		}
-		return buckets.Finish(ctx, c, func(bucket restore.Outcome) { r.failBucket(cmd, bucket) })
+		if err := buckets.Finish(ctx, c, func(bucket restore.Outcome) { r.failBucket(cmd, bucket) }); err != nil || r.trail == "" {
+			return err
+		}
+		return warnIfTrailIsOff(cmd, c, "the backup has files of one in "+r.trail+", but does not carry the setting")
 	})
 }
 
@@ -224,7 +230,9 @@ func (r *restoreRun) restoreFiles(ctx context.Context, cmd *cobra.Command, selec
 	defer bar.finish()
 	err := selection.Restore(ctx, target, bar.add, func(o restore.Outcome) {
 		r.counts[o.Result]++
-		r.buckets.Note(o)
+		if r.buckets.Note(o); entry.IsAuditFile(o.Name) {
+			r.trail = entry.BucketOf(o.Name)
+		}
 		left := leftOut{Name: o.Name, Result: o.Result}
 		switch o.Result {
 		case restore.Restored, restore.Present:

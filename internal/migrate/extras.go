@@ -85,6 +85,9 @@ func (c *copier) clearNames(ctx context.Context, bucket string, names []extra) e
 		} else if copying.IsAny(outcome.Err, errNoCopy, copying.ErrSpared) {
 			outcome.Result = restore.Failed
 		}
+		if outcome.Result != Deleted {
+			c.buckets.NoteStale(outcome.Name)
+		}
 		c.report.Outcome(outcome)
 	}
 	return nil

@@ -61,6 +61,7 @@ const (
 	Identities  Omission = "file ids, versions, ETags other than S3's, idempotency keys, unfinished uploads, shared URLs, the status of backups and the keys of cluster.json"
 	AccessKeys  Omission = `access keys: make them again with "quarry key create"`
 	Trash       Omission = "the deleted files in the trash of these buckets: restore those in the source that you want, and run this again"
+	AuditTrail  Omission = `the audit trail in this bucket: it gets no new lines, and any key that writes there can change its files, until you run "quarry audit --to BUCKET"`
 	Details     Omission = "times of creation, fractions of seconds, whether a request or a rule has set an expiry, and S3's checksums and part boundaries, as the source's release does not show them"
 	Anchors     Omission = `whether a request has set an expiry, and whether that moves with each write: these expire at the moment that they would now, and each write puts that off, until "quarry expire" says otherwise`
 	RuleAnchors Omission = `that the lifetimes of these rules count from a file's creation: they count from its last write, until "quarry bucket rule --anchor created" says otherwise`
@@ -151,11 +152,28 @@ func (c *copier) nameOmissions(ctx context.Context) error {
 			break
 		}
 	}
+	if err := c.nameLostTrail(ctx); err != nil {
+		return err
+	}
 	keys, err := c.from.client.Keys(ctx)
 	for _, key := range keys {
 		c.report.Omission(AccessKeys, cmp.Or(key.Name, key.ID))
 	}
 	return fromSource(err)
+}
+
+func (c *copier) nameLostTrail(ctx context.Context) error {
+	theirs, err := c.from.client.AuditBucket(ctx)
+	if errors.Is(err, client.ErrNotFound) { // That is the answer of a release that has no trail.
+		return nil
+	} else if err != nil || theirs == "" {
+		return fromSource(err)
+	}
+	ours, err := c.to.AuditBucket(ctx)
+	if err == nil && ours != theirs {
+		c.report.Omission(AuditTrail, theirs)
+	}
+	return err
 }
 
 func (c *copier) copyListed(ctx context.Context) error {

@@ -55,3 +55,45 @@ func TestNoRunReplacesOrDeletesARetainedFile(t *testing.T) {
 	}
 	m.to.want(map[string]string{"default/log": "wired 900", "default/other": "kept"})
 }
+
+func TestANewRetentionLocksNoStaleCopy(t *testing.T) {
+	m, ctx := begin(t), t.Context()
+	m.from.put("default/ledger", "draft")
+	m.from.put("default/mistake", "must go")
+	m.sync(migrate.Options{}, results{})
+	m.from.put("default/ledger", "final")
+	m.from.must(m.from.file("default/mistake").Delete(ctx))
+	m.from.bucket("default", `{"rules": [{"prefix": "", "retain_seconds": 3600}]}`)
+	m.sync(migrate.Options{Overwrite: true}, results{"default/mistake": migrate.Extra, "default": restore.Failed})
+	m.sync(lastStep, results{"default/mistake": migrate.Deleted})
+	m.to.want(map[string]string{"default/ledger": "final"})
+	if rules := must(m.to.BucketRules(ctx, "default")); len(rules) != 1 || rules[0].RetainSeconds != 3600 {
+		t.Errorf("the copy has the rules %v", rules)
+	}
+}
+
+// trailReport hears whether a run names the audit trail.
+type trailReport struct {
+	results
+	bucket string
+}
+
+func (r *trailReport) Omission(what migrate.Omission, subject string) {
+	if what == migrate.AuditTrail {
+		r.bucket = subject
+	}
+}
+
+func TestACopyNamesTheTrailThatItEnds(t *testing.T) {
+	m, ctx := begin(t), t.Context()
+	m.from.must(m.from.StartAudit(ctx, "default"))
+	source := must(migrate.Open(ctx, m.from.cluster, client.Options{}))
+	defer source.Close()
+	for _, want := range []string{"default", ""} {
+		report := &trailReport{results: results{}}
+		if m.to.must(migrate.Run(ctx, source, m.to.Client, migrate.Options{Target: m.to.cluster}, report)); report.bucket != want {
+			t.Errorf("the run names the trail in %q, not %q", report.bucket, want)
+		}
+		m.to.must(m.to.StartAudit(ctx, "default"))
+	}
+}

@@ -24,11 +24,14 @@ type bucket struct {
 	public, publicInSource prefixes
 	// placed has the keys of the run's files that are yet to become public.
 	placed map[string]bool
+	// retainedLater have yet to get their retentions, and stale is a name among them that must not be locked.
+	retainedLater prefixes
+	stale         string
 }
 
 // MakeBuckets gives buckets the rules and settings of their [client.Client.BucketDocument]. It needs the admin token.
 // With Keep, a bucket still gets them if it has none and no files, like the bucket "default" of a new cluster.
-// A longer trash stays, and a prefix that may have files stays private, until [Buckets.Finish].
+// A longer trash stays, and a prefix that may have files stays private and gets no new retention, until [Buckets.Finish].
 func MakeBuckets(ctx context.Context, c *client.Client, documents map[string]json.RawMessage, existing func(bucket string) Existing) (Buckets, error) {
 	buckets, pending := Buckets{}, largestFirst(documents)
 	for before := 0; len(pending) != before; { // A bucket that has shrunk may have made room for one that was refused.
@@ -83,14 +86,14 @@ func (b Buckets) Finish(ctx context.Context, c *client.Client, report func(Outco
 		if made.Result != Restored {
 			continue
 		}
-		refusal, err := made.open(ctx, c)
-		if refusal != nil {
-			report(Outcome{Name: name, Result: Failed, Err: refusal})
+		for _, step := range []func(context.Context, *client.Client) (refusal, _ error){made.retain, made.open} {
+			if refusal, err := step(ctx, c); err != nil {
+				return fmt.Errorf("bucket %s: %w", name, err)
+			} else if refusal != nil {
+				report(Outcome{Name: name, Result: Failed, Err: refusal})
+			}
 		}
-		if err == nil {
-			err = made.shortenTrash(ctx, c)
-		}
-		if err != nil {
+		if err := made.shortenTrash(ctx, c); err != nil {
 			return fmt.Errorf("bucket %s: %w", name, err)
 		}
 	}
@@ -115,7 +118,7 @@ func (b *bucket) make(ctx context.Context, c *client.Client, existing Existing) 
 	case sameJSON(current, document), len(b.publicInSource) == 0 && sameJSON(current, withBlockOf(current, document)):
 		return Present, nil
 	case existing == Overwrite:
-		document = withoutOpenings(document, current)
+		document, b.retainedLater = withoutNewRetentions(withoutOpenings(document, current), current)
 	case existing == KeepEvenIfBare || !IsBare(withSetting(withSetting(current, blockSetting, nil), documentsSetting, nil)):
 		return Taken, nil
 	default:

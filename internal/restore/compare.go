@@ -64,7 +64,7 @@ func (f *File) sameOwner(found *client.Description) bool {
 
 // sameTrash is also true of a copy that has yet to lose the name.
 func (f *File) sameTrash(found *client.Description) bool {
-	return f.TrashAs == found.TrashAs || slices.Contains(found.Names, f.TrashAs) || slices.Contains(found.RulingNames, f.TrashAs)
+	return f.TrashAs == found.TrashAs && (found.TrashAsGuest || !f.TrashAsGuest) || slices.Contains(found.Names, f.TrashAs) || slices.Contains(found.RulingNames, f.TrashAs)
 }
 
 func sameSpans(a, b client.Lifetime) bool {

@@ -16,7 +16,7 @@ func TestEachFieldOfADescriptionIsComparedOrHasAReasonNotToBe(t *testing.T) {
 	}
 	then, texts := time.Unix(1000, 0), map[string]string{"a": "b"}
 	file := File{Description: client.Description{
-		GuestNames: []string{"other/a"}, RulingNames: []string{"other/a"}, RulingPresumed: true, TrashAs: "own/a", Created: then, Modified: then.Add(time.Hour), Cold: true,
+		GuestNames: []string{"other/a"}, RulingNames: []string{"other/a"}, RulingPresumed: true, TrashAs: "own/a", TrashAsGuest: true, Created: then, Modified: then.Add(time.Hour), Cold: true,
 		Lifetime: client.Lifetime{At: then, TTL: 1, Slides: true, LeastLife: 2, Ruled: true, RuledAs: "own/b", SlidesAs: "own/c", Ingested: true, Retention: 3},
 		Headers:  texts, Tags: texts, ETag: "a", Checksums: texts, Parts: []client.Parts{{Count: 1}},
 	}}

@@ -49,11 +49,9 @@ func isFree(found *client.Exported) bool {
 
 // judge returns what becomes of a name that has a file, or nothing if that is to be replaced.
 func (c *cluster) judge(ctx context.Context, file *File, name string, found *client.Exported) (Result, error) {
-	if entry.IsAuditFile(name) && found.Size >= file.Size { // To replace it would erase the lines that have come since.
-		if begins, err := c.beginsWith(ctx, name, file); err != nil {
-			return "", err
-		} else if begins {
-			return Present, nil
+	if entry.IsAuditFile(name) && found.Size >= file.Size {
+		if result, err := c.judgeTrail(ctx, file, name, found); result != "" || err != nil {
+			return result, err
 		}
 	}
 	spared := c.Spare(file, found)
@@ -121,18 +119,6 @@ func (c *cluster) compareRead(ctx context.Context, file *File, name string, judg
 		return false, client.ErrChanged
 	}
 	return file.equals(ctx, copying.Bytes{Reader: reader})
-}
-
-// beginsWith reports whether what has a name begins with all of a file's bytes.
-func (c *cluster) beginsWith(ctx context.Context, name string, file *File) (bool, error) {
-	reader, err := copying.FileOf(c.client, name).Open(ctx)
-	if errors.Is(err, client.ErrNotFound) {
-		return false, client.ErrChanged
-	} else if err != nil {
-		return false, err
-	}
-	defer reader.Close()
-	return file.equals(ctx, copying.Bytes{Reader: io.LimitReader(reader, file.Size)})
 }
 
 func (f *File) equals(ctx context.Context, other copying.Bytes) (bool, error) {

@@ -127,6 +127,9 @@ func (b Buckets) Reconsider(ctx context.Context, source *client.Client, before m
 
 // Note must hear of every file's outcome, one at a time.
 func (b Buckets) Note(o Outcome) {
+	if o.Result == Failed {
+		b.NoteStale(o.Name)
+	}
 	bucket, key, _ := strings.Cut(o.Name, "/")
 	if made := b[bucket]; made != nil && (o.Result == Restored || o.Result == Present) && made.wouldOpen(key) {
 		made.placed[key] = true

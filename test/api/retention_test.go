@@ -117,3 +117,25 @@ func TestARetentionEnds(t *testing.T) {
 		in.configure(`{"rules": [{"prefix": "", "retain_seconds": `+seconds+`}]}`).WantError(t, 400, "bad_request")
 	}
 }
+
+func TestAClientThatCannotSeeASettingDoesNotLoseIt(t *testing.T) {
+	const both = `{"rules": [{"prefix": "", "retain_seconds": 3600, "index": true}]}`
+	in := newIntake(t, both)
+	in.send("PUT f", "kept").Want(t, 200)
+	unnamed := func(method, path, body string) testcluster.Answer {
+		return in.Admin(0).Do(t, method, path, []byte(body), "User-Agent: Go-http-client/1.1", "Accept-Encoding: identity")
+	}
+	for _, rules := range []string{`[]`, `[{"prefix": "", "index": true}]`, `[{"prefix": "", "retain_seconds": 3600}]`} {
+		unnamed("PUT", "/v1/buckets/"+in.bucket, `{"rules": `+rules+`}`).WantError(t, 400, "bad_request")
+	}
+	unnamed("PUT", "/v1/buckets/"+in.bucket, both).Want(t, 200)
+	unnamed("PUT", "/v1/buckets/"+in.bucket, `{"trash_seconds": 60}`).Want(t, 200)
+	in.configure(`{"rules": []}`).Want(t, 200)
+	wanted := `{"files": [{"name": "` + in.bucket + `/f"}]}`
+	if answer := unnamed("POST", "/v1/exports", wanted).Want(t, 200); !strings.Contains(string(answer.Body), "upgrade this program") {
+		t.Errorf("it is sent %v", answer)
+	}
+	if answer := in.Admin(0).Do(t, "POST", "/v1/exports", []byte(wanted)).Want(t, 200); !strings.HasSuffix(string(answer.Body), "kept") {
+		t.Errorf("any other is sent %v", answer)
+	}
+}

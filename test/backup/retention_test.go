@@ -2,6 +2,7 @@ package backup_test
 
 import (
 	"errors"
+	"slices"
 	"testing"
 	"time"
 
@@ -33,6 +34,7 @@ func TestARestoreBringsRetentionsAndBreaksNone(t *testing.T) {
 		}
 		forged, grown := oldFile([]byte("wired 100"), prefix+"small"), oldFile([]byte("end and more"), prefix+"sparse")
 		grown.Size, grown.Holes, grown.Lifetime = 1<<30+12, sparse.Holes, files[0].Lifetime
+		grown.Size, grown.Holes = grown.Size+8*mib, append(slices.Clip(grown.Holes), client.ByteRange{Offset: grown.Size, Length: 8 * mib})
 		wantRestore(t, restore.IntoCluster(c, restore.Overwrite), map[string]restore.Result{prefix + "small": restore.Failed, prefix + "sparse": restore.Restored}, forged, grown)
 		if _, content := export(t, c, prefix+"small"); string(content) != "wired 900" {
 			t.Errorf("the file holds %q", content)

@@ -59,7 +59,7 @@ func plantedBugs() []plantedBug {
 			{"metadata/catalog/trash.go", "clearLayout(from)", ""},
 		}},
 		{"a rename replaces a retained file", brokenRetention, []edit{
-			{"metadata/catalog/transaction.go", "if e.IsRetainedAt(s.summary.Now) {", "if false {"},
+			{"metadata/catalog/transaction.go", "if s.breaksRetention(c.asChange(link), e, link) {", "if false {"},
 		}},
 		{"a file expires within its retention", brokenRetention, []edit{
 			{"base/entry/lifetime.go", "e.retainedFrom(modifiedAt)", "0"},

@@ -10,13 +10,15 @@ import (
 func (e *Entry) Restore(past *Past, name string, rules *RuleSet, now int64, version uint32) {
 	e.CreatedAt, e.CreatedDoubt, e.ModifiedAt, e.ModifiedDoubt = min(past.CreatedAt, now), past.CreatedDoubt, min(past.ModifiedAt, now), past.ModifiedDoubt
 	e.LastNamedAt, e.TierSetAt, e.Ingested = min(past.LastNamedAt, now), min(past.TierSetAt, now), past.Ingested
-	e.CopyOf, e.TrashAs, e.RulingPresumed = past.CopyOf, past.TrashAs, past.RulingPresumed
-	e.Retention = max(past.Retention, rules.RetentionOf(name))
+	e.CopyOf, e.TrashAs, e.TrashAsGuest, e.RulingPresumed = past.CopyOf, past.TrashAs, past.TrashAsGuest, past.RulingPresumed
 	if e.TrashAs != "" {
 		e.TrashAsOf = rules.GetRevision()
 	}
 	for _, link := range e.Links {
 		link.NamedAt, link.Guest, link.Ruling = 0, past.Guest, past.Guest && slices.Contains(past.RulingNames, name)
+	}
+	if e.Retention = past.Retention; !e.IsFreeMarker(version) && e.Governs(e.Links[0], version) {
+		e.Retention = max(e.Retention, rules.RetentionOf(name))
 	}
 	if past.Ruled {
 		ruledAs := cmp.Or(past.RuledAs, name)
@@ -39,7 +41,7 @@ func (e *Entry) Past(rules *RuleSet) *Past {
 		CreatedDoubt: e.CreatedDoubt, ModifiedDoubt: e.ModifiedDoubt, Retention: e.Retention,
 	}
 	if rules.FormerTrashFor(e) > 0 {
-		past.TrashAs = e.TrashAs
+		past.TrashAs, past.TrashAsGuest = e.TrashAs, e.HasTrashAsGuest()
 	}
 	for _, link := range e.Links {
 		past.LastNamedAt = max(past.LastNamedAt, link.NamedAt)

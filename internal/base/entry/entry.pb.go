@@ -1524,6 +1524,8 @@ type Entry struct {
 	TrashAs string `protobuf:"bytes,1001,opt,name=trash_as,json=trashAs,proto3" json:"trash_as,omitempty"`
 	// The revision of the rules under which it lost that name.
 	TrashAsOf uint64 `protobuf:"varint,1003,opt,name=trash_as_of,json=trashAsOf,proto3" json:"trash_as_of,omitempty"`
+	// That name was a guest, and the file has no own name left to show it (guests.go). It needs protocol.PowerlessGuests.
+	TrashAsGuest bool `protobuf:"varint,1210,opt,name=trash_as_guest,json=trashAsGuest,proto3" json:"trash_as_guest,omitempty"`
 	// It needs protocol.Safeguards.
 	FormerNames *FormerNames `protobuf:"bytes,1002,opt,name=former_names,json=formerNames,proto3" json:"former_names,omitempty"`
 	// The mending has made a link ruling, which may be a mere guest (mend.go). It needs protocol.Safeguards.
@@ -1884,6 +1886,13 @@ func (x *Entry) GetTrashAsOf() uint64 {
 		return x.TrashAsOf
 	}
 	return 0
+}
+
+func (x *Entry) GetTrashAsGuest() bool {
+	if x != nil {
+		return x.TrashAsGuest
+	}
+	return false
 }
 
 func (x *Entry) GetFormerNames() *FormerNames {
@@ -2891,6 +2900,8 @@ type Past struct {
 	RulingNames []string `protobuf:"bytes,1024,rep,name=ruling_names,json=rulingNames,proto3" json:"ruling_names,omitempty"`
 	// As in an Entry.
 	RulingPresumed bool `protobuf:"varint,1001,opt,name=ruling_presumed,json=rulingPresumed,proto3" json:"ruling_presumed,omitempty"`
+	// The name in trash_as was a guest. It needs protocol.PowerlessGuests.
+	TrashAsGuest bool `protobuf:"varint,1210,opt,name=trash_as_guest,json=trashAsGuest,proto3" json:"trash_as_guest,omitempty"`
 	// As in an Entry. It needs protocol.Retention.
 	Retention     int64 `protobuf:"varint,1540,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3028,6 +3039,13 @@ func (x *Past) GetRulingNames() []string {
 func (x *Past) GetRulingPresumed() bool {
 	if x != nil {
 		return x.RulingPresumed
+	}
+	return false
+}
+
+func (x *Past) GetTrashAsGuest() bool {
+	if x != nil {
+		return x.TrashAsGuest
 	}
 	return false
 }
@@ -3236,7 +3254,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\x05until\x18\x02 \x01(\x03R\x05until\x12!\n" +
 	"\fstored_bytes\x18\x03 \x01(\x03R\vstoredBytes\x12 \n" +
 	"\vother_names\x18\xe8\a \x03(\tR\n" +
-	"otherNames\"\xd1\x0f\n" +
+	"otherNames\"\xf8\x0f\n" +
 	"\x05Entry\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x16\n" +
 	"\x06layout\x18\x02 \x01(\x04R\x06layout\x12\x18\n" +
@@ -3292,7 +3310,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\acopy_of\x18\xfc\a \x01(\tR\x06copyOf\x12\x1c\n" +
 	"\tslides_as\x18\xe8\a \x01(\tR\bslidesAs\x12\x1a\n" +
 	"\btrash_as\x18\xe9\a \x01(\tR\atrashAs\x12\x1f\n" +
-	"\vtrash_as_of\x18\xeb\a \x01(\x04R\ttrashAsOf\x12=\n" +
+	"\vtrash_as_of\x18\xeb\a \x01(\x04R\ttrashAsOf\x12%\n" +
+	"\x0etrash_as_guest\x18\xba\t \x01(\bR\ftrashAsGuest\x12=\n" +
 	"\fformer_names\x18\xea\a \x01(\v2\x19.quarry.entry.FormerNamesR\vformerNames\x12(\n" +
 	"\x0fruling_presumed\x18\xec\a \x01(\bR\x0erulingPresumed\x12\x1d\n" +
 	"\tretention\x18\x84\f \x01(\x03R\tretentionB\x0e\n" +
@@ -3390,7 +3409,7 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\aversion\x18\xe8\a \x01(\rR\aversion\x12\x16\n" +
 	"\x06due_at\x18\xe9\a \x01(\x03R\x05dueAt\x12\x1d\n" +
 	"\tretention\x18\x84\f \x01(\x03R\tretention\x12\x1a\n" +
-	"\btaken_at\x18\x85\f \x01(\x03R\atakenAt\"\xfc\x03\n" +
+	"\btaken_at\x18\x85\f \x01(\x03R\atakenAt\"\xa3\x04\n" +
 	"\x04Past\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x01 \x01(\x03R\tcreatedAt\x12\x1f\n" +
@@ -3408,7 +3427,8 @@ const file_internal_base_entry_entry_proto_rawDesc = "" +
 	"\rcreated_doubt\x18\xfe\a \x01(\x03R\fcreatedDoubt\x12&\n" +
 	"\x0emodified_doubt\x18\xff\a \x01(\x03R\rmodifiedDoubt\x12\"\n" +
 	"\fruling_names\x18\x80\b \x03(\tR\vrulingNames\x12(\n" +
-	"\x0fruling_presumed\x18\xe9\a \x01(\bR\x0erulingPresumed\x12\x1d\n" +
+	"\x0fruling_presumed\x18\xe9\a \x01(\bR\x0erulingPresumed\x12%\n" +
+	"\x0etrash_as_guest\x18\xba\t \x01(\bR\ftrashAsGuest\x12\x1d\n" +
 	"\tretention\x18\x84\f \x01(\x03R\tretention\"\xfc\x01\n" +
 	"\vDescription\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\x12\x1f\n" +

@@ -420,6 +420,7 @@ func (m *Entry) CloneVT() *Entry {
 	r.SlidesAs = m.SlidesAs
 	r.TrashAs = m.TrashAs
 	r.TrashAsOf = m.TrashAsOf
+	r.TrashAsGuest = m.TrashAsGuest
 	r.FormerNames = m.FormerNames.CloneVT()
 	r.RulingPresumed = m.RulingPresumed
 	r.Retention = m.Retention
@@ -806,6 +807,7 @@ func (m *Past) CloneVT() *Past {
 	r.CreatedDoubt = m.CreatedDoubt
 	r.ModifiedDoubt = m.ModifiedDoubt
 	r.RulingPresumed = m.RulingPresumed
+	r.TrashAsGuest = m.TrashAsGuest
 	r.Retention = m.Retention
 	if rhs := m.RulingNames; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -1540,6 +1542,9 @@ func (this *Entry) EqualVT(that *Entry) bool {
 	if this.CopyOf != that.CopyOf {
 		return false
 	}
+	if this.TrashAsGuest != that.TrashAsGuest {
+		return false
+	}
 	if this.Retention != that.Retention {
 		return false
 	}
@@ -2106,6 +2111,9 @@ func (this *Past) EqualVT(that *Past) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.TrashAsGuest != that.TrashAsGuest {
+		return false
 	}
 	if this.Retention != that.Retention {
 		return false
@@ -3203,6 +3211,18 @@ func (m *Entry) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x60
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.TrashAsGuest {
+		i--
+		if m.TrashAsGuest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd0
 	}
 	if len(m.CopyOf) > 0 {
 		i -= len(m.CopyOf)
@@ -4561,6 +4581,18 @@ func (m *Past) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.TrashAsGuest {
+		i--
+		if m.TrashAsGuest {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd0
+	}
 	if len(m.RulingNames) > 0 {
 		for iNdEx := len(m.RulingNames) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.RulingNames[iNdEx])
@@ -5343,6 +5375,9 @@ func (m *Entry) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.TrashAsGuest {
+		n += 3
+	}
 	if m.Retention != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Retention))
 	}
@@ -5765,6 +5800,9 @@ func (m *Past) SizeVT() (n int) {
 			l = len(s)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.TrashAsGuest {
+		n += 3
 	}
 	if m.Retention != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Retention))
@@ -9578,6 +9616,26 @@ func (m *Entry) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CopyOf = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAsGuest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrashAsGuest = bool(v != 0)
 		case 1540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
@@ -12227,6 +12285,26 @@ func (m *Past) UnmarshalVT(dAtA []byte) error {
 			}
 			m.RulingNames = append(m.RulingNames, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAsGuest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrashAsGuest = bool(v != 0)
 		case 1540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
@@ -16303,6 +16381,26 @@ func (m *Entry) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CopyOf = stringValue
 			iNdEx = postIndex
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAsGuest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrashAsGuest = bool(v != 0)
 		case 1540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
@@ -19036,6 +19134,26 @@ func (m *Past) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.RulingNames = append(m.RulingNames, stringValue)
 			iNdEx = postIndex
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TrashAsGuest", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.TrashAsGuest = bool(v != 0)
 		case 1540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)

@@ -9,7 +9,8 @@ import (
 )
 
 // No file expires by a rule that no longer says so. A file whose expiry no request has set lives as long as the
-// longest of the rules that one of its names has been under. Only a change that is marked as Existing shortens that.
+// longest of the rules that one of its names has been under. Only a change that is marked as Existing shortens that,
+// and not while the file is retained.
 
 // LifetimeChanges compares two lists of a bucket's rules. It returns a change for each prefix, of files or of uploads,
 // whose lifetime differs or is among the existing ones. It returns one for each longer prefix too, to set its names apart.
@@ -112,7 +113,8 @@ func (e *Entry) SetExpiry(expiry *Expiry, source ExpirySource) {
 func (e *Entry) Follow(names RuledNames, changes []*LifetimeChange) bool {
 	at := cmp.Or(changes...).GetAt()
 	counted := e.countedAt(names, at)
-	shortens := len(counted) > 0 && !e.hasOnlyPresumedSays() &&
+	spared := cmp.Or(changes...).GetVersion() >= protocol.ListedRetention && e.IsRetainedAt(at)
+	shortens := len(counted) > 0 && !e.hasOnlyPresumedSays() && !spared &&
 		!slices.ContainsFunc(counted, func(i int) bool { return !changes[i].GetExisting() }) &&
 		slices.ContainsFunc(counted, func(i int) bool { return !e.wasWrittenAfterItsEnd(changes[i]) })
 	for i := names.own; i < len(changes); i++ {

@@ -3,6 +3,8 @@ package entry
 import (
 	"slices"
 	"strings"
+
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // A retention lets a file only grow, until some time after its last write, and keeps it from expiring until then.
@@ -45,14 +47,34 @@ func longestRetention(rules []*Rule, key string) (longest int64) {
 	return longest
 }
 
-// RenewRetention goes before a write. Guest links count too, or a name under the rule could lead to other bytes tomorrow.
-func (e *Entry) RenewRetention(rules *RuleSet, now int64) {
-	if now >= e.RetainedUntil() {
-		e.Retention = 0
-		for _, link := range e.Links {
-			e.Retention = max(e.Retention, rules.RetentionOf(link.Name))
+// RetentionFor returns the longest retention of the names that govern a file.
+func (s *RuleSet) RetentionFor(e *Entry, version uint32) (longest int64) {
+	for _, link := range e.Links {
+		if e.Governs(link, version) {
+			longest = max(longest, s.RetentionOf(link.Name))
 		}
 	}
+	return longest
+}
+
+// IsFreeMarker reports whether a file only stands for a folder, and so is not retained.
+// It comes under the rules once it gains a byte, or a name that is no folder's.
+func (e *Entry) IsFreeMarker(version uint32) bool {
+	return e.Size == 0 && version >= protocol.ListedRetention &&
+		!slices.ContainsFunc(e.Links, func(l *Link) bool { return !strings.HasSuffix(l.Name, "/") })
+}
+
+// KeepsLifeWith reports whether a retained file would live at least as long with an expiry as with another, whenever it is written to.
+func (e *Entry) KeepsLifeWith(expiry, before *Expiry) bool {
+	created, modified := e.CreatedAt+e.CreatedDoubt, e.ModifiedAt+e.ModifiedDoubt
+	slidesBy := func(x *Expiry) int64 {
+		if x.Slides() {
+			return max(x.Ttl, e.Retention)
+		}
+		return e.Retention
+	}
+	return expiry == nil || slidesBy(expiry) >= slidesBy(before) &&
+		max(expiry.Deadline(created, modified), e.RetainedUntil()) >= before.Deadline(created, modified)
 }
 
 // RetentionChanges compares two lists of a bucket's rules, and returns a change for each prefix whose retention has grown.
@@ -71,10 +93,10 @@ func RetentionChanges(before []*Rule, change *RuleChange) (changes []*LifetimeCh
 	return changes
 }
 
-// RetentionNames returns the names by which the changes of retentions find a file. One in the trash has none.
+// RetentionNames returns the names by which the changes of retentions find a file, one for each link. A file in the trash has none.
 func (e *Entry) RetentionNames() (names []string) {
 	for _, link := range e.Links {
-		if e.Trashed == nil && !IsScratch(link.Name) {
+		if e.Trashed == nil {
 			names = append(names, RetentionMark+link.Name)
 		}
 	}
@@ -86,9 +108,13 @@ func (e *Entry) EndsByRules() bool {
 	return e.ExpirySource != ExpirySource_EXPIRY_SOURCE_REQUEST || e.Retention != 0
 }
 
-// FollowRetention applies a change for one of the file's names, and reports whether that has lengthened its retention.
-// It brings back no file that its shard may have called gone.
-func (e *Entry) FollowRetention(c *LifetimeChange) bool {
+// FollowRetention applies a change for some of the file's links, given by their indexes, and reports whether
+// that has lengthened its retention. It brings back no file that its shard may have called gone.
+func (e *Entry) FollowRetention(c *LifetimeChange, links []int) bool {
+	counts := func(i int) bool { return !IsScratch(e.Links[i].Name) && e.Governs(e.Links[i], c.Version) }
+	if e.IsFreeMarker(c.Version) || !slices.ContainsFunc(links, counts) {
+		return false
+	}
 	goneUntil := c.TakenAt
 	if e.EndsByRules() {
 		goneUntil = c.At

@@ -81,11 +81,16 @@ func (s *RuleSet) IndexRule(name string) *Rule {
 }
 
 // Indexes reports whether repacks index a file's lines. One name that asks for it is enough.
-func (s *RuleSet) Indexes(e *Entry) bool {
+func (s *RuleSet) Indexes(e *Entry, version uint32) bool {
+	declined := false
 	return slices.ContainsFunc(e.Links, func(link *Link) bool {
+		if !e.Governs(link, version) {
+			return false
+		}
 		rule := s.IndexRule(link.Name)
+		declined = rule != nil
 		return rule.GetIndex() || rule == nil && e.Ingested
-	})
+	}) || e.Ingested && !declined
 }
 
 // uploadExpiry is when an upload is taken to be abandoned, under a rule or under none.
@@ -97,10 +102,12 @@ func uploadExpiry(rule *Rule) *Expiry {
 }
 
 // TransitionsAt is when the rule of one of a file's names makes it cold, or Never.
-func (s *RuleSet) TransitionsAt(e *Entry) int64 {
+func (s *RuleSet) TransitionsAt(e *Entry, version uint32) int64 {
 	after := Never
 	for _, link := range e.Links {
-		after = min(after, s.ColdAfter(link.Name))
+		if e.Governs(link, version) {
+			after = min(after, s.ColdAfter(link.Name))
+		}
 	}
 	return later(max(e.ModifiedAt, e.TierSetAt), after)
 }

@@ -69,7 +69,8 @@ func (s *RuleSet) TrashLink(e *Entry, through *Link, version uint32) *Link {
 	case e.TrashAs == UnknownName: // A guess could hand it to a bucket that never had it.
 		return chosen
 	case former > kept, former > 0 && chosen.Guest && BucketOf(e.TrashAs) == BucketOf(chosen.Name):
-		return &Link{Name: e.TrashAs}
+		guest := version >= protocol.PowerlessGuests && e.HasTrashAsGuest()
+		return &Link{Name: e.TrashAs, Guest: guest, Ruling: guest}
 	}
 	return chosen
 }

@@ -8,3 +8,14 @@ const SentFingerprints = Hardening
 
 // SharedScans has a gateway name the access key of each long layout that it reads, so that a meta node can share its views between keys.
 const SharedScans = Hardening
+// ListedRetention keeps a retained file's life and type, frees the markers of folders, and lets a copy in parts change a retained file's labels.
+const ListedRetention = Hardening
+
+// PowerlessGuests keeps a bucket that has only a link to a file from locking it, changing how it is stored, or reading it through a trash.
+const PowerlessGuests = Hardening
+
+// NamedClients refuses a client that does not name itself whatever could make it drop a retention or an index setting.
+const NamedClients = Hardening
+
+// Refills lets an admin put a file's lost bytes back, even into a retained one, if they match its chunks' records.
+const Refills = Hardening

@@ -6,8 +6,10 @@ import (
 	"math"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // Census is a page of all files, shard by shard.
@@ -119,6 +121,21 @@ func (r *Request) pastOfPut() *entry.Past {
 // continuesCopy is true of an import that adds to a file what its original has gained.
 func (r *Request) continuesCopy() bool {
 	return r.Verb == catalog.Verb_VERB_OVERWRITE && r.Past.GetModifiedAt() != 0
+}
+
+// CheckImport refuses an import that an earlier version's shards would not understand. The request may be nil.
+func (s *Service) CheckImport(r *Request) error {
+	if r == nil || !r.Past.GetTrashAsGuest() {
+		return nil
+	}
+	return s.needVersion("a file with trash_as_guest", protocol.PowerlessGuests)
+}
+
+func (s *Service) needVersion(what string, version uint32) error {
+	if s.meta.Roster().Allows(version) {
+		return nil
+	}
+	return fmt.Errorf(`%w: %s needs version %d of the cluster: replace the program of every node, and run "quarry upgrade finish"`, roster.ErrRefused, what, version)
 }
 
 // NoteBackup records how far a backup has come, in the first shard. It returns false if there was none to forget.

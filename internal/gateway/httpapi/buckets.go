@@ -185,6 +185,9 @@ func (x *exchange) putBucket() error {
 	if settings.Rules == nil {
 		rules = nil
 	}
+	if err := x.checkRulesAreSeen(rules); err != nil {
+		return err
+	}
 	if err := httpserver.Reserve(x.r, buckets.RulesBytes(rules)); err != nil {
 		return err
 	}

@@ -49,7 +49,7 @@ func exportedDescription(d *entry.Description) client.Description {
 			Ruled: past.Ruled, RuledAs: past.RuledAs, SlidesAs: past.SlidesAs, Ingested: past.Ingested,
 			CreatedDoubt: time.Duration(past.CreatedDoubt), ModifiedDoubt: time.Duration(past.ModifiedDoubt), Retention: time.Duration(past.Retention),
 		},
-		RulingNames: past.RulingNames, RulingPresumed: past.RulingPresumed, TrashAs: past.TrashAs, MD5: hex.EncodeToString(d.Attributes.GetMd5()),
+		RulingNames: past.RulingNames, RulingPresumed: past.RulingPresumed, TrashAs: past.TrashAs, TrashAsGuest: past.TrashAsGuest, MD5: hex.EncodeToString(d.Attributes.GetMd5()),
 		Cold: d.Tier == entry.Tier_TIER_COLD, TierSet: moment(past.TierSetAt),
 		Headers: byName(d.Attributes.GetFields()), ETag: d.Attributes.GetTag(), Checksums: byName(d.Attributes.GetSums()),
 		Tags: byName(d.Attributes.GetObjectTags().GetItems()),
@@ -75,7 +75,7 @@ func importRequest(file *client.Import) (*files.Request, error) {
 	r := &files.Request{Verb: catalog.Verb_VERB_PUT, Name: file.Name, Length: file.Size, Expiry: entry.Permanent(), Past: &entry.Past{
 		CreatedAt: moment(file.Created), ModifiedAt: moment(file.Modified), LastNamedAt: moment(file.Named), TierSetAt: moment(file.TierSet),
 		Ruled: life.Ruled, RuledAs: life.RuledAs, Ingested: life.Ingested, Guest: len(file.Names) == 0 && len(file.GuestNames) > 0,
-		CopyOf: file.CopyOf, SlidesAs: life.SlidesAs, RulingNames: file.RulingNames, RulingPresumed: file.RulingPresumed, TrashAs: file.TrashAs,
+		CopyOf: file.CopyOf, SlidesAs: life.SlidesAs, RulingNames: file.RulingNames, RulingPresumed: file.RulingPresumed, TrashAs: file.TrashAs, TrashAsGuest: file.TrashAsGuest,
 		CreatedDoubt: int64(life.CreatedDoubt), ModifiedDoubt: int64(life.ModifiedDoubt), Retention: int64(life.Retention),
 	}}
 	if !life.At.IsZero() || life.TTL != 0 {

@@ -33,7 +33,7 @@ func carriedEntries() []*entry.Entry {
 	return []*entry.Entry{{
 		CreatedAt: 1, ModifiedAt: 2, LastNamedAt: 3, TierSetAt: 4, CreatedDoubt: 5, ModifiedDoubt: 6, Tier: entry.Tier_TIER_COLD, Retention: 10,
 		Expiry:       &entry.Expiry{Ttl: 7, Anchor: entry.Anchor_ANCHOR_MODIFIED, LeastLife: 8},
-		ExpirySource: entry.ExpirySource_EXPIRY_SOURCE_RULES, RuledAs: "own/a", SlidesAs: "own/b", Ingested: true, TrashAs: "own/c", TrashAsOf: 3,
+		ExpirySource: entry.ExpirySource_EXPIRY_SOURCE_RULES, RuledAs: "own/a", SlidesAs: "own/b", Ingested: true, TrashAs: "own/c", TrashAsOf: 3, TrashAsGuest: true,
 		Links: []*entry.Link{{Name: "other/d", Guest: true, Ruling: true}}, RulingPresumed: true,
 		Attributes: &entry.Attributes{
 			Fields: fields, Tag: "tag", Sums: fields, Parts: []*entry.PartRun{{Count: 2, Length: 5}},

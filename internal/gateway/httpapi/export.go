@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -72,7 +73,7 @@ func (x *exchange) export() error {
 	x.answering = true
 	out := bufio.NewWriterSize(x.w, 64<<10)
 	for file, err := range x.Files.ExportAll(x.ctx, wanted) {
-		if err != nil {
+		if err = cmp.Or(err, x.checkFileIsSeen(file.Description)); err != nil {
 			err = json.NewEncoder(out).Encode(map[string]*client.Error{"error": refusalOf(err)})
 		} else {
 			err = sendExported(x.ctx, file, out)

@@ -71,7 +71,7 @@ func (x *exchange) importFile() error {
 		file.After = nil
 	}
 	request, err := importRequest(file)
-	if err != nil {
+	if err = cmp.Or(err, x.Files.CheckImport(request)); err != nil {
 		return err
 	}
 	switch conditions, err := x.conditions(); {
@@ -118,7 +118,7 @@ func (x *exchange) importWritten() error {
 		return invalid("this import has neither name nor replace")
 	}
 	request, err := importRequest(&file)
-	if err != nil {
+	if err = cmp.Or(err, x.Files.CheckImport(request)); err != nil {
 		return err
 	}
 	request.Verb, request.Offset = catalog.Verb_VERB_TRUNCATE, file.Size
@@ -142,15 +142,18 @@ func (x *exchange) importRename() error {
 	return x.change(&files.Request{Verb: catalog.Verb_VERB_RENAME, Destination: x.query.Get("import-rename"), Past: &entry.Past{}})
 }
 
-func (x *exchange) importRange() (err error) {
+func (x *exchange) importRange() error {
 	if err := x.refuseDecidingHeaders("Quarry-If-File-Id"); err != nil {
 		return err
 	}
-	request := x.withBody(catalog.Verb_VERB_OVERWRITE)
-	request.Past = &entry.Past{}
-	if request.Offset, err = x.number("import-offset", 0); err != nil {
+	offset, err := x.number("import-offset", 0)
+	if err != nil {
 		return err
+	} else if x.query.Has("lost") {
+		return x.importLost(offset)
 	}
+	request := x.withBody(catalog.Verb_VERB_OVERWRITE)
+	request.Past, request.Offset = &entry.Past{}, offset
 	return x.change(request)
 }
 
@@ -164,6 +167,9 @@ func (x *exchange) importBatch() error {
 			return nil, err
 		}
 		puts, err = decodeImports(body)
+		for i := range puts {
+			puts[i].Refusal = cmp.Or(puts[i].Refusal, x.Files.CheckImport(puts[i].Restore))
+		}
 		httpserver.NameWrites(x.r, len(puts), func(i int) string { return puts[i].Name })
 		return puts, cmp.Or(err, httpserver.Reserve(x.r, int64(len(puts))*batchResultBytes))
 	})

@@ -41,6 +41,7 @@ var routes = map[string][]route{
 		{"import_link", "POST", "import-link", []string{"named", "ruling"}, runsTheCluster, (*exchange).importLink},
 		{"import_rename", "POST", "import-rename", nil, runsTheCluster, (*exchange).importRename},
 		{"import_range", "PATCH", "import-offset", nil, runsTheCluster, (*exchange).importRange},
+		{"import_range", "PATCH", "import-offset", []string{"lost"}, runsTheCluster, (*exchange).importRange},
 		{"repack", "POST", "repack", nil, needs(keyring.Write), whileAwaited((*exchange).repack)},
 		{"get", "GET", "", nil, readsTheFile, (*exchange).get},
 		{"head", "HEAD", "", nil, readsTheFile, (*exchange).head},

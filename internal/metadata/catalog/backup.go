@@ -7,6 +7,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/timeindex"
 )
 
@@ -65,6 +66,7 @@ func StampOf(d *entry.Description) uint64 {
 
 func (v *View) description(e *entry.Entry) *entry.Description {
 	d := &entry.Description{Past: e.Past(v.rules.current()), Expiry: e.Expiry, Tier: e.Tier, Attributes: e.Attributes}
+	d.Past.TrashAsGuest = d.Past.TrashAsGuest && v.summary.Allows(protocol.PowerlessGuests)
 	for _, link := range e.Links {
 		switch {
 		case hasStandIn(e, link):
@@ -80,7 +82,7 @@ func (v *View) description(e *entry.Entry) *entry.Description {
 // checkRestore says why a put with a past cannot be made, or returns DONE. It replaces no file that has
 // other names, because those would get its content too. That refusal comes last, as the sender then writes a draft.
 func (s *Shard) checkRestore(c *Change, existing *entry.Entry) Outcome {
-	trial := &entry.Entry{Expiry: s.rules.expiryOf(c, c.Target.Name), Links: []*entry.Link{{Name: c.Target.Name}}}
+	trial := &entry.Entry{Expiry: s.rules.expiryOf(c, c.Target.Name), Links: []*entry.Link{{Name: c.Target.Name}}, Size: c.Offset + totalLength(c.Chunks)}
 	if s.givePast(trial, c); trial.ExpiresAt() <= s.summary.Now {
 		return Outcome_OUTCOME_EXPIRY_IN_PAST
 	}
@@ -91,8 +93,9 @@ func (s *Shard) checkRestore(c *Change, existing *entry.Entry) Outcome {
 }
 
 // continuing prepares an import that adds to a copy what its original has gained. That may be a retained
-// file, so whatever the import says, the bytes that are there keep their dates and their retention, and get no false checksum.
-func continuing(c *Change, e *entry.Entry, times timeindex.Index) (*Change, timeindex.Index) {
+// file, so whatever the import says, the bytes that are there keep their dates, retention and type, and get no false checksum.
+// It may drop their checksums, as a write of no bytes does in the original.
+func (s *Shard) continuing(c *Change, e *entry.Entry, times timeindex.Index) (*Change, timeindex.Index) {
 	c = c.CloneVT()
 	past := c.Past
 	past.CreatedAt, past.CreatedDoubt, past.Retention = e.CreatedAt, e.CreatedDoubt, max(past.Retention, e.Retention)
@@ -100,10 +103,13 @@ func continuing(c *Change, e *entry.Entry, times timeindex.Index) (*Change, time
 	past.LastNamedAt = max(past.LastNamedAt, e.LastNamedAt)
 	if a := c.Attributes; a != nil {
 		known := e.Attributes
-		if len(c.Chunks) > 0 {
+		if len(c.Chunks) > 0 || len(a.Tag)+len(a.Sums)+len(a.Parts)+len(a.Md5) == 0 && s.summary.Allows(protocol.ListedRetention) {
 			known = nil
 		}
 		c.Attributes = &entry.Attributes{Fields: a.Fields, ObjectTags: a.ObjectTags, Tag: known.GetTag(), Sums: known.GetSums(), Parts: known.GetParts(), Md5: known.GetMd5()}
+		if had := e.Attributes.Field(entry.TypeField); had != "" && s.retains(e) && s.summary.Allows(protocol.ListedRetention) {
+			c.Attributes = c.Attributes.With(&entry.Field{Name: entry.TypeField, Value: had})
+		}
 	}
 	return c, within(times, e.ModifiedAt, entry.Never)
 }
@@ -111,6 +117,8 @@ func continuing(c *Change, e *entry.Entry, times timeindex.Index) (*Change, time
 // restore follows a put, the truncation that ends the writing of a sparse file, or the overwrite that continues a copy.
 // The holds that those took stay, as one that lasts too long does no harm.
 func (s *Shard) restore(e *entry.Entry, c *Change) {
+	had := &entry.Entry{Expiry: e.Expiry, ExpirySource: e.ExpirySource, RuledAs: e.RuledAs, SlidesAs: e.SlidesAs}
+	keepsLife := c.Verb == Verb_VERB_OVERWRITE && s.retains(e) && s.summary.Allows(protocol.ListedRetention)
 	if c.Verb != Verb_VERB_PUT {
 		e.SetExpiry(s.rules.expiryOf(c, c.Target.Name), c.expirySource())
 		s.setAttributes(e, c)
@@ -118,7 +126,9 @@ func (s *Shard) restore(e *entry.Entry, c *Change) {
 		s.layouts.truncate(e, max(size-c.FinalGap, 0))
 		s.layouts.resize(e, size)
 	}
-	s.givePast(e, c)
+	if s.givePast(e, c); keepsLife && s.retains(e) && !e.KeepsLifeWith(e.Expiry, had.Expiry) {
+		e.Expiry, e.ExpirySource, e.RuledAs, e.SlidesAs = had.Expiry, had.ExpirySource, had.RuledAs, had.SlidesAs
+	}
 	s.coverExpiry(e)
 	s.rules.planTransition(e)
 }

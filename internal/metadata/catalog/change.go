@@ -106,7 +106,7 @@ func (s *Shard) judge(c *Change) *Result {
 	if e == nil {
 		e = s.create(c.Target.Name, s.rules.expiryOf(c, c.Target.Name))
 		e.Attributes, e.ExpirySource = c.newAttributes(), c.expirySource()
-	} else if c.replacesContent(e) {
+	} else if c.replacesContent(e) && !s.meetsFullGuestTrash(e, link) {
 		s.trash(e, link)
 	} else if c.Verb == Verb_VERB_APPEND && c.Attributes != nil && s.summary.Allows(protocol.Safeguards) {
 		c = c.CloneVT()
@@ -126,6 +126,7 @@ func (s *Shard) judge(c *Change) *Result {
 	}
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
+		s.followGovernors(e)
 	}
 	s.receipts.keep(c, info)
 	done.Info = info
@@ -164,6 +165,10 @@ func (s *Shard) raiseVersion(e *entry.Entry) {
 // alter makes the next version of a file, and returns the offset at which an append went.
 func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset int64) {
 	s.raiseVersion(e)
+	if c.refills(e) {
+		s.refill(e, c, times)
+		return 0
+	}
 	e.ForgetNames(s.rulesConfirmedAt())
 	if c.FollowsRules {
 		e.SettleIfLinked(s.rules.current())
@@ -188,7 +193,7 @@ func (s *Shard) alter(e *entry.Entry, c *Change, times timeindex.Index) (offset 
 		s.write(e, 0, c, times)
 	case Verb_VERB_OVERWRITE:
 		if c.Past != nil {
-			c, times = continuing(c, e, times)
+			c, times = s.continuing(c, e, times)
 		}
 		s.markEdited(e, c)
 		if len(c.Chunks) == 0 && c.Offset > e.Size { // No bytes are written, but the gap before them is.
@@ -273,7 +278,7 @@ func (s *Shard) check(c *Change, e *entry.Entry, link *entry.Link) Outcome {
 		return Outcome_OUTCOME_CONDITION_FAILED
 	case c.Conditions.GetOnlyName() && len(e.GetLinks()) > 1:
 		return Outcome_OUTCOME_CONDITION_FAILED
-	case s.breaksRetention(c, e, link):
+	case c.Verb != Verb_VERB_LINK && c.Verb != Verb_VERB_RENAME && s.breaksRetention(c, e, link): // Their decisions ask.
 		return Outcome_OUTCOME_RETAINED
 	case c.Destination != "" && !c.MayLeaveTrash && s.leavesTrash(e, link, c.Destination):
 		return Outcome_OUTCOME_LEAVES_TRASH
@@ -316,9 +321,7 @@ func (s *Shard) create(name string, expiry *entry.Expiry) *entry.Entry {
 
 // write records a change of content, and lays its chunks over what was there. Without times, its bytes are first written now.
 func (s *Shard) write(e *entry.Entry, offset int64, c *Change, times timeindex.Index) {
-	if e.Retention != 0 { // Otherwise no rule has one for it.
-		e.RenewRetention(s.rules.current(), s.summary.Now)
-	}
+	s.renewRetention(e, len(c.Chunks))
 	e.ContentVersion, e.ModifiedAt, e.ModifiedDoubt = e.Version, s.summary.Now, s.doubt()
 	if c.Verb != Verb_VERB_PUT_PART { // An upload's attributes describe the file that it will become.
 		e.Attributes = e.Attributes.AfterChange()

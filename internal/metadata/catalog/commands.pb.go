@@ -2908,8 +2908,10 @@ type Freeze struct {
 	HeardAt    int64       `protobuf:"fixed64,120,opt,name=heard_at,json=heardAt,proto3" json:"heard_at,omitempty"`
 	Timing     *Timing     `protobuf:"bytes,122,opt,name=timing,proto3" json:"timing,omitempty"`
 	// As in a Target and a Change.
-	Rules         uint64     `protobuf:"varint,1051,opt,name=rules,proto3" json:"rules,omitempty"`
-	RulesCheck    RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
+	Rules      uint64     `protobuf:"varint,1051,opt,name=rules,proto3" json:"rules,omitempty"`
+	RulesCheck RulesCheck `protobuf:"varint,1050,opt,name=rules_check,json=rulesCheck,proto3,enum=quarry.catalog.RulesCheck" json:"rules_check,omitempty"`
+	// Present if the transaction is an upload that has only copied this file, which then stays and gets these. It needs protocol.ListedRetention.
+	Relabel       *entry.Attributes `protobuf:"bytes,1210,opt,name=relabel,proto3" json:"relabel,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3033,6 +3035,13 @@ func (x *Freeze) GetRulesCheck() RulesCheck {
 		return x.RulesCheck
 	}
 	return RulesCheck_RULES_CHECK_FAILED
+}
+
+func (x *Freeze) GetRelabel() *entry.Attributes {
+	if x != nil {
+		return x.Relabel
+	}
+	return nil
 }
 
 // Decide commits a transaction if it can, and otherwise aborts it.
@@ -5798,7 +5807,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bbegan_at\x18G \x01(\x03R\abeganAt\x12\x10\n" +
 	"\x03age\x18y \x01(\x03R\x03age\x12\x19\n" +
 	"\bheard_at\x18x \x01(\x10R\aheardAt\x12.\n" +
-	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\xdc\x03\n" +
+	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\"\x91\x04\n" +
 	"\x06Freeze\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12#\n" +
@@ -5816,7 +5825,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06timing\x18z \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x15\n" +
 	"\x05rules\x18\x9b\b \x01(\x04R\x05rules\x12<\n" +
 	"\vrules_check\x18\x9a\b \x01(\x0e2\x1a.quarry.catalog.RulesCheckR\n" +
-	"rulesCheck\"\x9c\x06\n" +
+	"rulesCheck\x123\n" +
+	"\arelabel\x18\xba\t \x01(\v2\x18.quarry.entry.AttributesR\arelabel\"\x9c\x06\n" +
 	"\x06Decide\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x123\n" +
 	"\breplaced\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\breplaced\x12\x1f\n" +
@@ -6274,47 +6284,48 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	57,  // 69: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
 	10,  // 70: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
 	2,   // 71: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	55,  // 72: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	65,  // 73: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	21,  // 74: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	10,  // 75: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,   // 76: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	23,  // 77: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	61,  // 78: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	22,  // 79: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	65,  // 80: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	48,  // 81: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	59,  // 82: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	66,  // 83: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	67,  // 84: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	55,  // 85: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	68,  // 86: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	56,  // 87: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	58,  // 88: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	50,  // 89: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	69,  // 90: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	51,  // 91: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,   // 92: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	55,  // 93: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,   // 94: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	65,  // 95: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	55,  // 96: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	45,  // 97: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	70,  // 98: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	71,  // 99: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	51,  // 100: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	72,  // 101: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	22,  // 102: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	73,  // 103: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	56,  // 104: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	47,  // 105: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	74,  // 106: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	75,  // 107: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
-	108, // [108:108] is the sub-list for method output_type
-	108, // [108:108] is the sub-list for method input_type
-	108, // [108:108] is the sub-list for extension type_name
-	108, // [108:108] is the sub-list for extension extendee
-	0,   // [0:108] is the sub-list for field type_name
+	61,  // 72: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
+	55,  // 73: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	65,  // 74: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	21,  // 75: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	10,  // 76: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 77: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	23,  // 78: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	61,  // 79: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	22,  // 80: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	65,  // 81: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	48,  // 82: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	59,  // 83: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	66,  // 84: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	67,  // 85: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	55,  // 86: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	68,  // 87: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	56,  // 88: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	58,  // 89: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	50,  // 90: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	69,  // 91: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	51,  // 92: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 93: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	55,  // 94: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 95: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	65,  // 96: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	55,  // 97: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	45,  // 98: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	70,  // 99: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	71,  // 100: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	51,  // 101: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	72,  // 102: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	22,  // 103: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	73,  // 104: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	56,  // 105: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	47,  // 106: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	74,  // 107: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	75,  // 108: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
+	109, // [109:109] is the sub-list for method output_type
+	109, // [109:109] is the sub-list for method input_type
+	109, // [109:109] is the sub-list for extension type_name
+	109, // [109:109] is the sub-list for extension extendee
+	0,   // [0:109] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

@@ -1048,6 +1048,13 @@ func (m *Freeze) CloneVT() *Freeze {
 	r.Timing = m.Timing.CloneVT()
 	r.Rules = m.Rules
 	r.RulesCheck = m.RulesCheck
+	if rhs := m.Relabel; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
+			r.Relabel = vtpb.CloneVT()
+		} else {
+			r.Relabel = proto.Clone(rhs).(*entry.Attributes)
+		}
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -3851,6 +3858,13 @@ func (this *Freeze) EqualVT(that *Freeze) bool {
 		return false
 	}
 	if this.Rules != that.Rules {
+		return false
+	}
+	if equal, ok := interface{}(this.Relabel).(interface{ EqualVT(*entry.Attributes) bool }); ok {
+		if !equal.EqualVT(that.Relabel) {
+			return false
+		}
+	} else if !proto.Equal(this.Relabel, that.Relabel) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -7839,6 +7853,30 @@ func (m *Freeze) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Relabel != nil {
+		if vtmsg, ok := interface{}(m.Relabel).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.Relabel)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Rules != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Rules))
 		i--
@@ -11746,6 +11784,16 @@ func (m *Freeze) SizeVT() (n int) {
 	}
 	if m.Rules != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Rules))
+	}
+	if m.Relabel != nil {
+		if size, ok := interface{}(m.Relabel).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.Relabel)
+		}
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -18630,6 +18678,50 @@ func (m *Freeze) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relabel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Relabel == nil {
+				m.Relabel = &entry.Attributes{}
+			}
+			if unmarshal, ok := interface{}(m.Relabel).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Relabel); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30287,6 +30379,50 @@ func (m *Freeze) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1210:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Relabel", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Relabel == nil {
+				m.Relabel = &entry.Attributes{}
+			}
+			if unmarshal, ok := interface{}(m.Relabel).(interface {
+				UnmarshalVTUnsafe([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Relabel); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

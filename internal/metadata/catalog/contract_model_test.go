@@ -55,8 +55,8 @@ type contractFile struct {
 	// home is its bucket. names says of each whether its rules count.
 	home  string
 	names map[string]bool
-	// protected is set while the trash of a bucket that it has no name in would take it.
-	protected bool
+	// protected is set while the trash of a bucket that it has no name in would take it, and asGuest if it was only a guest there.
+	protected, asGuest bool
 	// trashedUntil is zero outside the trash.
 	trashedUntil int64
 }
@@ -149,11 +149,13 @@ func (f *contractFile) hasSayIn(bucket string) bool {
 
 // lose ends a name. A file that has only guests left has no bucket.
 func (f *contractFile) lose(name string) {
-	had := f.hasSayIn(bucketWithTrash)
+	had, wasGuest := f.hasSayIn(bucketWithTrash), f.home != bucketWithTrash
 	if delete(f.names, name); !f.hasNameAtHome() {
 		f.home = ""
 	}
-	f.protected = f.protected || had && !f.hasSayIn(bucketWithTrash)
+	if had && !f.hasSayIn(bucketWithTrash) {
+		f.protected, f.asGuest = true, wasGuest
+	}
 }
 
 // gain gives the file a name beside another, or in its place. Buckets have names of one letter.
@@ -162,9 +164,9 @@ func (f *contractFile) gain(verb Verb, from, to string) {
 	moves := verb == Verb_VERB_RENAME && !sameBucket
 	f.names[to] = moves || bucket == f.home || sameBucket && f.names[from]
 	if verb == Verb_VERB_RENAME && from != to {
-		protected := f.protected
+		protected, asGuest := f.protected, f.asGuest
 		f.lose(from)
-		f.protected = protected
+		f.protected, f.asGuest = protected, asGuest
 	}
 	if moves && f.home == "" {
 		f.home, f.protected = bucket, false

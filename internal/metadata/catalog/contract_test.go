@@ -253,7 +253,9 @@ func (r *contractRun) expectInTrash(t *dice, f *contractFile, through string) {
 	}
 	kept := f.clone()
 	if kept.trashedUntil = r.now.Add(timeInTrash).UnixNano(); f.protected && f.home != bucketWithTrash {
-		kept.home, kept.names[newest.Links[0].Name] = bucketWithTrash, true
+		if kept.names[newest.Links[0].Name] = true; !f.asGuest || !r.root.Allows(protocol.PowerlessGuests) {
+			kept.home = bucketWithTrash
+		}
 	}
 	r.files[newest.Id], f.protected, kept.protected = kept, false, false
 }

@@ -12,7 +12,7 @@ func (s *Shard) settleBucket(t *Transaction, c *Decide, e *entry.Entry, source, 
 	crosses := entry.BucketOf(source.Name) != bucket
 	entitled := !t.KeepsSource && (!source.Guest || crosses)
 	if entitled && crosses && e.Bucket() == "" && e.TrashAs != entry.UnknownName { // Its sender has passed leavesTrash.
-		e.TrashAs = ""
+		e.TrashAs, e.TrashAsGuest = "", false
 	}
 	if entitled && e.Bucket() == "" || e.Bucket() == bucket {
 		for _, l := range e.Links {

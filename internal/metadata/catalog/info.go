@@ -29,6 +29,9 @@ func (c *core) fillInfo(info *Info, e *entry.Entry, link *entry.Link) *Info {
 		Size: e.Size, ModifiedAt: e.ModifiedAt, LastNamedAt: e.LastNamedAt, Extents: e.Extents, Tag: e.Attributes.GetTag(), Tier: e.Tier, SizedEtag: e.SizedEtag,
 		RetainedUntil: e.RetainedUntil(),
 	}
+	if e.IsFreeMarker(c.summary.ClusterVersion) { // An earlier version may have given it a retention.
+		info.RetainedUntil = 0
+	}
 	if expiry := e.ExpiresAt(); expiry != entry.Never {
 		info.ExpiresAt = expiry
 	}
@@ -87,6 +90,7 @@ func (c *Conditions) Met(info *Info) bool {
 	return (len(c.Match) == 0 || names(c.Match)) && !names(c.NoneMatch) &&
 		(c.Size == nil || *c.Size == info.GetSize()) &&
 		(c.File == nil || info != nil && *c.File == info.File) &&
+		(c.SameBytesAs == nil || info != nil && *c.SameBytesAs == info.RewriteVersion) &&
 		(info == nil || !slices.Contains(c.OtherThan, info.File))
 }
 

@@ -10,7 +10,7 @@ import (
 // A shard tells the repacker which files to index, as only it knows by which rules it has queued them.
 
 func (t *ruleTable) indexes(e *entry.Entry) bool {
-	return t.summary.Allows(protocol.LineIndexes) && t.current().Indexes(e)
+	return t.summary.Allows(protocol.LineIndexes) && t.current().Indexes(e, t.summary.ClusterVersion)
 }
 
 // queueChangedIndexRules is queueChanged for the rules that say what is indexed.
@@ -27,8 +27,11 @@ func (t *ruleTable) queueChangedIndexRules(these, others *entry.RuleSet) {
 
 // recheckIndex has the repacker look at all of a file for which a rule asks for an index.
 func (s *Shard) recheckIndex(file uint64) {
-	asks := func(link *entry.Link) bool { return s.rules.current().IndexRule(link.Name).GetIndex() }
-	if e := s.entries.get(file); slices.ContainsFunc(e.GetLinks(), asks) {
+	e := s.entries.get(file)
+	asks := func(link *entry.Link) bool {
+		return e.Governs(link, s.summary.ClusterVersion) && s.rules.current().IndexRule(link.Name).GetIndex()
+	}
+	if slices.ContainsFunc(e.GetLinks(), asks) {
 		markDirty(e, 0)
 		s.repacks.want(e)
 		s.entries.putUnseen(e)

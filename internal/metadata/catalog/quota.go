@@ -53,7 +53,7 @@ func (s *Shard) changeExceedsQuota(c *Change, e *entry.Entry, link *entry.Link) 
 
 // replacedInto returns the bucket whose trash gets the content that a change replaces, if there is one.
 func (s *Shard) replacedInto(c *Change, e *entry.Entry, link *entry.Link) string {
-	if !c.replacesContent(e) {
+	if !c.replacesContent(e) || s.meetsFullGuestTrash(e, link) {
 		return ""
 	}
 	return entry.BucketOf(s.trashLink(e, link).GetName())

@@ -2151,7 +2151,9 @@ type Conditions struct {
 	// The file, if there is one, has no other name. It needs protocol.Safeguards.
 	OnlyName bool `protobuf:"varint,1020,opt,name=only_name,json=onlyName,proto3" json:"only_name,omitempty"`
 	// Unless it is zero, the LabelsDigest that the file's attributes must have. It is the gateway's own too, and needs protocol.Safeguards.
-	Labels        uint64 `protobuf:"fixed64,1000,opt,name=labels,proto3" json:"labels,omitempty"`
+	Labels uint64 `protobuf:"fixed64,1000,opt,name=labels,proto3" json:"labels,omitempty"`
+	// The rewrite version that the file must have. The gateway has shown that an overwrite brings the bytes of that (refill.go). It needs protocol.Refills.
+	SameBytesAs   *uint64 `protobuf:"varint,1210,opt,name=same_bytes_as,json=sameBytesAs,proto3,oneof" json:"same_bytes_as,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2231,6 +2233,13 @@ func (x *Conditions) GetOnlyName() bool {
 func (x *Conditions) GetLabels() uint64 {
 	if x != nil {
 		return x.Labels
+	}
+	return 0
+}
+
+func (x *Conditions) GetSameBytesAs() uint64 {
+	if x != nil && x.SameBytesAs != nil {
+		return *x.SameBytesAs
 	}
 	return 0
 }
@@ -3671,7 +3680,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\arefusal\x18\x03 \x01(\x05R\arefusal\x12\x15\n" +
 	"\x05binds\x18\xd6\b \x01(\bR\x05binds\x121\n" +
 	"\arefused\x18\xb0\t \x01(\v2\x16.quarry.entry.ArrivalsR\arefused\x12-\n" +
-	"\x12other_fingerprints\x18\x04 \x03(\x06R\x11otherFingerprints\"\xdb\x01\n" +
+	"\x12other_fingerprints\x18\x04 \x03(\x06R\x11otherFingerprints\"\x97\x02\n" +
 	"\n" +
 	"Conditions\x12\x14\n" +
 	"\x05match\x18\x01 \x03(\tR\x05match\x12\x1d\n" +
@@ -3682,9 +3691,11 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
 	"other_than\x18\x05 \x03(\x04R\totherThan\x12\x1c\n" +
 	"\tonly_name\x18\xfc\a \x01(\bR\bonlyName\x12\x17\n" +
-	"\x06labels\x18\xe8\a \x01(\x06R\x06labelsB\a\n" +
+	"\x06labels\x18\xe8\a \x01(\x06R\x06labels\x12(\n" +
+	"\rsame_bytes_as\x18\xba\t \x01(\x04H\x02R\vsameBytesAs\x88\x01\x01B\a\n" +
 	"\x05_sizeB\a\n" +
-	"\x05_file\"\xaf\x04\n" +
+	"\x05_fileB\x10\n" +
+	"\x0e_same_bytes_as\"\xaf\x04\n" +
 	"\vTransaction\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12/\n" +
 	"\x06source\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\x06source\x12 \n" +

@@ -642,6 +642,10 @@ func (m *Conditions) CloneVT() *Conditions {
 		copy(tmpContainer, rhs)
 		r.OtherThan = tmpContainer
 	}
+	if rhs := m.SameBytesAs; rhs != nil {
+		tmpVal := *rhs
+		r.SameBytesAs = &tmpVal
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1998,6 +2002,9 @@ func (this *Conditions) EqualVT(that *Conditions) bool {
 		return false
 	}
 	if this.OnlyName != that.OnlyName {
+		return false
+	}
+	if p, q := this.SameBytesAs, that.SameBytesAs; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4468,6 +4475,13 @@ func (m *Conditions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SameBytesAs != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.SameBytesAs))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.OnlyName {
 		i--
 		if m.OnlyName {
@@ -6480,6 +6494,9 @@ func (m *Conditions) SizeVT() (n int) {
 	}
 	if m.OnlyName {
 		n += 3
+	}
+	if m.SameBytesAs != nil {
+		n += 2 + protohelpers.SizeOfVarint(uint64(*m.SameBytesAs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11615,6 +11632,26 @@ func (m *Conditions) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OnlyName = bool(v != 0)
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SameBytesAs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SameBytesAs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -19490,6 +19527,26 @@ func (m *Conditions) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.OnlyName = bool(v != 0)
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SameBytesAs", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SameBytesAs = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

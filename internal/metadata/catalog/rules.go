@@ -151,7 +151,7 @@ func (s *Shard) announceName(name string) {
 func (t *ruleTable) planTransition(e *entry.Entry) {
 	at := entry.Never
 	if e.Tier == entry.Tier_TIER_HOT {
-		at = t.current().TransitionsAt(e)
+		at = t.current().TransitionsAt(e, t.summary.ClusterVersion)
 	}
 	t.reschedule(transitionQueue, e.Id, &e.TransitionCheck, at)
 }
@@ -163,7 +163,7 @@ func (s *Shard) checkTransition(file uint64) {
 	if e == nil {
 		return
 	}
-	if e.Tier == entry.Tier_TIER_HOT && s.rules.current().TransitionsAt(e) <= s.summary.Now {
+	if e.Tier == entry.Tier_TIER_HOT && s.rules.current().TransitionsAt(e, s.summary.ClusterVersion) <= s.summary.Now {
 		s.repacks.setTier(e, entry.Tier_TIER_COLD)
 	}
 	s.rules.planTransition(e)

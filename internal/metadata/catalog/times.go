@@ -40,6 +40,8 @@ func (s *Shard) timesFor(c *Change, e *entry.Entry) (_ timeindex.Index, wantedTo
 		return nil, s.timesWantedForCut(c, e)
 	case c.Times == nil:
 		return nil, 0
+	case c.refills(e):
+		return c.Times.Index, 0
 	case c.Past != nil:
 		return noLaterThan(c.Times.Index, min(c.Past.ModifiedAt, s.summary.Now)), 0
 	case len(c.Chunks) == 0 || c.Offset >= e.Size:

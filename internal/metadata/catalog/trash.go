@@ -55,7 +55,7 @@ func (s *Shard) leavesTrash(e *entry.Entry, through *entry.Link, destination str
 	}
 	rules := s.rules.current()
 	kept := max(rules.TrashFor(through.Name), rules.TrashFor(e.Bucket()))
-	if e.TrashAs != entry.UnknownName { // That protection goes along.
+	if e.TrashAs != entry.UnknownName && (!e.HasTrashAsGuest() || !s.summary.Allows(protocol.PowerlessGuests)) { // That protection goes along.
 		kept = max(kept, rules.FormerTrashFor(e))
 	}
 	return rules.TrashFor(destination) < kept
@@ -68,12 +68,19 @@ func (s *Shard) trashLink(e *entry.Entry, through *entry.Link) *entry.Link {
 	return s.rules.current().TrashLink(e, through, s.summary.ClusterVersion)
 }
 
+// meetsFullGuestTrash reports whether what is replaced under one of a file's own names would go to the trash of another
+// bucket, which is at its quota. It then goes to none, as that bucket may not stop the change.
+func (s *Shard) meetsFullGuestTrash(e *entry.Entry, through *entry.Link) bool {
+	kept := s.trashLink(e, through)
+	return kept.GetGuest() && !through.Guest && s.isFull(entry.BucketOf(kept.Name)) && s.summary.Allows(protocol.PowerlessGuests)
+}
+
 // trash takes the extents of a file that is about to lose them through a link, if a bucket wants them kept.
 func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 	// Changes and freezes wait for a pending edit. So one is met only by a rename that began before the bucket had a trash.
 	link := s.trashLink(e, through)
 	keptFor := s.rules.current().TimeInTrash(e, link)
-	if e.TrashAs = ""; link == nil || e.EditPending() {
+	if e.TrashAs, e.TrashAsGuest = "", false; link == nil || e.EditPending() {
 		return
 	}
 	kept := e.CloneVT()
@@ -104,9 +111,11 @@ func (s *Shard) trash(e *entry.Entry, through *entry.Link) {
 func (s *Shard) keepTrashFor(e *entry.Entry, lost *entry.Link) {
 	rules := s.rules.current()
 	standsIn := func(l *entry.Link) bool { return l.HasSay() && entry.BucketOf(l.Name) == entry.BucketOf(lost.Name) }
+	wasGuest := e.HasTrashAsGuest() || !lost.Guest && e.TrashAs != "" && entry.BucketOf(e.TrashAs) != entry.BucketOf(lost.Name)
 	if lost.HasSay() && rules.TrashFor(lost.Name) >= max(rules.FormerTrashFor(e), 1) && !slices.ContainsFunc(e.Links, standsIn) && s.summary.Allows(protocol.Safeguards) {
-		e.TrashAs, e.TrashAsOf = lost.Name, s.rules.current().Revision
+		e.TrashAs, e.TrashAsOf, wasGuest = lost.Name, s.rules.current().Revision, lost.Guest
 	}
+	e.TrashAsGuest = wasGuest && e.Bucket() == "" && s.summary.Allows(protocol.PowerlessGuests)
 }
 
 func trashName(e *entry.Entry, link *entry.Link) string {

@@ -51,7 +51,7 @@ func fits(e *entry.Entry) bool {
 	}
 	link := e.Links[0]
 	return !link.Guest && !link.Ruling && link.FrozenBy == 0 && link.StandsFor == 0 && !e.RulingPresumed && e.FormerNames == nil &&
-		e.EditSource == nil && e.EditSourceFile == 0 && e.Trashed == nil && e.TrashAs == "" && e.TrashAsOf == 0
+		e.EditSource == nil && e.EditSourceFile == 0 && e.Trashed == nil && e.TrashAs == "" && e.TrashAsOf == 0 && !e.TrashAsGuest
 }
 
 // take overwrites the record with an entry that fits.
