@@ -6,8 +6,8 @@
 
 **Cause.** The hint travels in other fields than the judge looked at.
 
-**Fix.** A retained file takes a type only if it has none, also from an import.
+**Fix.** A retained file takes a type only if it has none, also from an import. On any other file, replacing a type has a line in the trail.
 
-**Tests.** `TestNoLinkTrashOrImportGetsRoundTheRules`.
+**Tests.** `TestNoLinkTrashOrImportGetsRoundTheRules`, `TestEachChangeOverHTTPHasItsLines`.
 
 **Cost.** A `chmod` on a mount cannot open a retained private file.

@@ -69,6 +69,10 @@ func TestEachChangeOverHTTPHasItsLines(t *testing.T) {
 	user.Do(t, "DELETE", "/v1/trash/logs/"+trash.Files[1].ID, nil).Want(t, 204)
 	s.wantChange("purge logs/"+trash.Files[1].Key, 204)
 
+	user.Do(t, "PUT", "/v1/files/logs/typed", nil, "Content-Type: application/pdf").Want(t, 200)
+	user.Do(t, "POST", "/v1/files/logs/typed?mtime", nil, "Quarry-Mtime: 2001-01-01T00:00:00Z", "Quarry-Type-Hint: image/png").Want(t, 200)
+	s.wantChange("mtime logs/typed", 200)
+
 	user.Do(t, "PUT", "/v1/files/logs/plain", []byte("new")).Want(t, 200)
 	user.Do(t, "POST", "/v1/files/logs/plain?append", []byte("more")).Want(t, 200)
 	user.Do(t, "POST", "/v1/ingest/logs?key=plain", []byte("more\n")).Want(t, 200)

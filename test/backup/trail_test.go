@@ -19,7 +19,7 @@ func (l *lossy) RoundTrip(r *http.Request) (*http.Response, error) {
 	if r.Method == http.MethodPatch || r.Method == http.MethodPut {
 		l.mended.Store(true)
 	} else if r.Method == http.MethodGet && strings.HasPrefix(r.URL.Path, "/v1/files/") && !l.mended.Load() {
-		return &http.Response{StatusCode: http.StatusGone, Body: io.NopCloser(strings.NewReader(`{"error": {"code": "data_lost", "message": "lost"}}`))}, nil
+		return &http.Response{StatusCode: http.StatusGone, Body: io.NopCloser(strings.NewReader(`{"code": "data_lost", "message": "lost"}`))}, nil
 	}
 	return http.DefaultTransport.RoundTrip(r)
 }

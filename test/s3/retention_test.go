@@ -42,6 +42,15 @@ func TestS3GetsRoundNoRetention(t *testing.T) {
 	b.refused("BucketNotEmpty")(b.DeleteBucket(ctx, &s3.DeleteBucketInput{Bucket: b.name}))
 
 	must(b.CopyObject(ctx, &s3.CopyObjectInput{Bucket: b.name, Key: key, CopySource: itself, StorageClass: types.StorageClassStandardIa}))(t)
+	copyInParts := func(begin *s3.CreateMultipartUploadInput) (*s3.CompleteMultipartUploadOutput, error) {
+		begin.Bucket, begin.Key, begin.ContentType = b.name, key, new("video/mp4")
+		id := must(b.CreateMultipartUpload(ctx, begin))(t).UploadId
+		part := must(b.UploadPartCopy(ctx, &s3.UploadPartCopyInput{Bucket: b.name, Key: key, UploadId: id, PartNumber: new(int32(1)), CopySource: itself}))(t)
+		return b.CompleteMultipartUpload(ctx, b.completion(*key, id, types.CompletedPart{PartNumber: new(int32(1)), ETag: part.CopyPartResult.ETag}))
+	}
+	refused(copyInParts(&s3.CreateMultipartUploadInput{ContentEncoding: new("gzip")}))
+	must(copyInParts(&s3.CreateMultipartUploadInput{}))(t)
+	equal(t, "the class", must(b.head(*key))(t).StorageClass, "")
 	must(b.appendAt(*key, 9, []byte(" more")))(t)
 	b.want(*key, []byte("wired 900 more"))
 }

@@ -73,8 +73,12 @@ func (a *archive) tryWhatIsNew() {
 		try("PUT", "/v1/buckets/retained", `{"rules": [{"prefix": "", "retain_seconds": 86400}]}`)
 		try("PUT", "/v1/files/retained/log", "line\n")
 		try("DELETE", "/v1/files/retained/log", "")
+		try("PATCH", "/v1/files/retained/log?import-offset=0&lost", `{"size": 5}`+"\nline\n")
+		try("PUT", "/v1/files/retained/folder/", "")
+		try("DELETE", "/v1/files/retained/folder/", "")
 		const dates = `"created": "2020-01-01T00:00:00Z", "modified": "2020-01-01T00:00:00Z"`
 		try("PUT", "/v1/files/tried/carried?import", `{"size": 1, "lifetime": {"retention_nanoseconds": 1000}, `+dates+"}\nx")
+		try("PUT", "/v1/files/tried/guest?import", `{"size": 1, "trash_as": "retained/guest", "trash_as_guest": true, `+dates+"}\nx")
 		try("PUT", "/v1/files/tried/link1?import", `{"size": 6, "after": 5, "replace": true, `+dates+"}\nx")
 		try("DELETE", "/v1/files/tried/link1", "")
 		try("POST", "/v1/reclaim", "")

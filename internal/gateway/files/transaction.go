@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/gateway/appends"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -55,6 +56,9 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 			freeze.Conditions, freeze.Confined = w.request.DestinationConditions, w.request.sender.Scoped()
 		} else if labels := w.request.DestinationConditions.GetLabels(); labels != 0 {
 			freeze.Conditions = &catalog.Conditions{Labels: labels} // Only the file's shard can check this one.
+		}
+		if a := decide.Assembly; a.GetVerbatim() && a.CopyOf == held.Pointer.File && c.meta.Roster().Allows(protocol.ListedRetention) {
+			freeze.Relabel, freeze.Confined = &entry.Attributes{Fields: a.Attributes.GetFields()}, w.request.sender.Scoped()
 		}
 		frozen, err := c.meta.Do(ctx, entry.ShardOf(held.Pointer.File), &catalog.Command{Kind: &catalog.Command_Freeze{Freeze: freeze}})
 		switch {

@@ -20,10 +20,10 @@ var auditKinds = audit.Kinds(map[audit.Kind]string{
 	audit.Admin: "create_bucket create_key",
 	audit.Repair: `start_audit stop_audit revoke_key begin_rotation finish_rotation sync_rotations change_node remove_node set_replicas set_zones give_up_zone
 		recover lost_names reclaim pause resume finish_upgrade report_backup forget_backup`,
-	audit.Change: `put overwrite truncate delete expiry link rename undelete purge
+	audit.Change: `put overwrite truncate delete expiry mtime link rename undelete purge
 		import import_written import_link import_rename import_range import_batch`,
 	audit.AdminRead: "status fsck export changes census reclaiming records list_buckets get_bucket get_audit list_keys list_versions list_nodes",
-	audit.Unrecorded: `append append_stream batch ingest ingest_otlp ingest_loki ingest_bulk mtime tier repack
+	audit.Unrecorded: `append append_stream batch ingest ingest_otlp ingest_loki ingest_bulk tier repack
 		share share_file`,
 })
 

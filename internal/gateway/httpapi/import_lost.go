@@ -29,8 +29,8 @@ func (x *exchange) importLost(offset int64) error {
 	part, err := decodeImport(line)
 	if err != nil {
 		return err
-	} else if size := int64(len(data)); part.Size != size || size == 0 || size > files.MaxRefillBytes || !timeindex.Index(part.Times).Describes(size) {
-		return invalid("the line has the size and the times of the 1 to %d bytes that follow it", files.MaxRefillBytes)
+	} else if size := int64(len(data)); part.Size != size || size == 0 || size > files.MaxRefillBytes || len(part.Times) > 0 && !timeindex.Index(part.Times).Describes(size) {
+		return invalid("the line has the size, and perhaps the times, of the 1 to %d bytes that follow it", files.MaxRefillBytes)
 	}
 	return x.Files.Refill(x.ctx, files.Refill{Name: x.name, Offset: offset, Data: data, Times: part.Times})
 }

@@ -83,7 +83,7 @@ var attempts = []attempt{
 	{"import_link", "POST /v1/files/{A}/file?import-link={A}/new&ruling", "", "", "cluster", ""},
 	{"import_rename", "POST /v1/files/{A}/file?import-rename={A}/new", "", "", "cluster", ""},
 	{"import_range", "PATCH /v1/files/{A}/file?import-offset=0", "x", "", "cluster", ""},
-	{"import_range", "PATCH /v1/files/{A}/file?import-offset=0&lost", "x", "", "cluster", ""},
+	{"import_range", "PATCH /v1/files/{A}/file?import-offset=0&lost", `{"size": 7}` + "\ncontent", "", "cluster", ""},
 	{"import_batch", "POST /v1/imports", `{"name": "{A}/new", "size": 1, "created": "2027-01-01T00:00:00Z", "modified": "2027-01-01T00:00:00Z"}` + "\nx", "", "cluster", ""},
 	{"export", "POST /v1/exports", `{"files": [{"name": "{A}/file"}]}`, "", "cluster", ""},
 	{"report_backup", "PUT /v1/backups/any", `{"target": "t", "lag_seconds": 1, "overdue_after_seconds": 60}`, "", "cluster", ""},

@@ -74,7 +74,7 @@ func (s *Shard) judge(c *Change) *Result {
 		}
 		return refused
 	}
-	if refused := s.checkTrail(c, link); refused != nil {
+	if refused := s.checkTrail(c, e, link); refused != nil {
 		return refused
 	}
 	if c.Verb == Verb_VERB_LINK || c.Verb == Verb_VERB_RENAME {

@@ -7,8 +7,8 @@ import "fernhill.example/quarry/internal/base/entry"
 // This refusal comes after all that are final, so that a request which would fail anyway costs no line.
 
 // checkTrail returns nil if a change may go on. The link is nil if there is no such file.
-func (s *Shard) checkTrail(c *Change, link *entry.Link) *Result {
-	if !s.rules.current().Audit.Lacks(c.AuditedSince) || !c.needsLine(link) {
+func (s *Shard) checkTrail(c *Change, e *entry.Entry, link *entry.Link) *Result {
+	if !s.rules.current().Audit.Lacks(c.AuditedSince) || !c.needsLine(link) && !s.retypes(c, e) {
 		return nil
 	}
 	s.receipts.issueRefusal(c, Outcome_OUTCOME_UNAUDITED)
