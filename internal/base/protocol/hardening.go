@@ -8,6 +8,7 @@ const SentFingerprints = Hardening
 
 // SharedScans has a gateway name the access key of each long layout that it reads, so that a meta node can share its views between keys.
 const SharedScans = Hardening
+
 // ListedRetention keeps a retained file's life and type, frees the markers of folders, and lets a copy in parts change a retained file's labels.
 const ListedRetention = Hardening
 
