@@ -15,4 +15,4 @@ The leaders' scrub stays for clusters that have not finished their upgrade, as t
 **The pace.** A pass is planned for 25 days, by the store's bytes and copies, and is never slower than the former 4 MiB/s. That is 7 MB/s for 15 TB, of the 29 that a hard disk spares, so it holds up to about 60 TB.
 It rests for a second before each block while the disk takes part in a repair. Only the arithmetic is tested over a month.
 
-**Restarts.** The position is saved beside the identity, ten to twenty minutes late, so that damage which was found but not yet told is found again. A store that restarts more often than that does not get on.
+**Restarts.** The position is saved beside the identity, once a minute, but not beyond damage of which the shard has yet to hear, so that a restart finds that again.

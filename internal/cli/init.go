@@ -2,6 +2,7 @@ package cli
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -12,7 +13,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/launch"
+	"fernhill.example/quarry/internal/metadata/roster"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 const insecureHTTPHelp = "serve the public port without TLS, even off loopback"
@@ -70,7 +74,7 @@ A host may also have a zone, above its rack, as in "zone: north". Then all need 
 	return cmd
 }
 
-func foundCluster(_ *cobra.Command, plan config.Plan, dir string) ([]config.Member, error) {
+func foundCluster(cmd *cobra.Command, plan config.Plan, dir string) ([]config.Member, error) {
 	if err := launch.CheckUnused(dir); err != nil {
 		return nil, err
 	}
@@ -83,6 +87,7 @@ func foundCluster(_ *cobra.Command, plan config.Plan, dir string) ([]config.Memb
 	if err != nil {
 		return nil, err
 	}
+	describeGaps(cmd, roster.Founding(authority.Cluster))
 	return added, launch.WriteDescription(dir, launch.Describe(authority))
 }
 
@@ -96,7 +101,11 @@ func growCluster(cmd *cobra.Command, plan config.Plan, dir string) ([]config.Mem
 			}
 		}
 		unlike = nodesUnlikePlan(f.Present(), plan)
-		return f.Grow(plan)
+		err := f.Grow(plan)
+		if errors.Is(err, config.ErrOtherZones) && f.Unchecked != nil {
+			return growDespiteZones(cmd, f, plan, dir, err)
+		}
+		return err
 	})
 	if err != nil {
 		return nil, err
@@ -112,6 +121,32 @@ func growCluster(cmd *cobra.Command, plan config.Plan, dir string) ([]config.Mem
 			"If they are old copies, the cluster will refuse a node whose name it knows, and keys that were rotated.\n", dir, folder.Unchecked)
 	}
 	return folder.Added, nil
+}
+
+// growDespiteZones is for a cluster that cannot be asked, and may well have the plan's zones by now. It lets through
+// what brings a cluster back within reach, and does not depend on zones: a gateway, a repacker, or a lost cluster.json.
+func growDespiteZones(cmd *cobra.Command, f *launch.Folder, plan config.Plan, dir string, refusal error) error {
+	known := len(f.Members)
+	_, missing := os.Stat(filepath.Join(dir, launch.ClusterFile))
+	err := f.Grow(plan.WithoutZones())
+	added := f.Members[known:]
+	if err != nil || len(added) == 0 && missing == nil || slices.ContainsFunc(added, func(m config.Member) bool { return m.Role.NeedsZone() }) {
+		cmd.PrintErrf("The cluster cannot be asked for its zones, so this goes by %s. If no gateway is left, first add only a gateway.\n", config.AuthorityFile)
+		return refusal
+	}
+	cmd.PrintErrf("The plan has other zones than %s, which may be out of date. No node's zone has changed: \"quarry zone list\" shows the cluster's.\n", config.AuthorityFile)
+	return nil
+}
+
+// describeGaps names the zones of a new cluster, so that a misspelt one shows, and says if it could not do without each.
+func describeGaps(cmd *cobra.Command, founding *roster.Roster) {
+	if !founding.HasZones() {
+		return
+	}
+	cmd.PrintErrf("The cluster has the zones %s.\n", strings.Join(roster.Zones(founding.Nodes), ", "))
+	for _, gap := range placement.Gaps(founding, domain.Zone) {
+		cmd.PrintErrf("It cannot do without every zone. %s\n", gap)
+	}
 }
 
 func nodesUnlikePlan(members []config.Member, plan config.Plan) (names []string) {

@@ -4,12 +4,15 @@ import (
 	"encoding/csv"
 	"fmt"
 	"io"
+	"path/filepath"
 	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/launch"
 )
 
 func (a *app) zoneCommand() *cobra.Command {
@@ -31,7 +34,7 @@ zones or more, the cluster places everything so that it can do without any one.`
 		Short: "Take all racks out of their zones",
 		Args:  cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
-			return a.showZones(cmd, c, c.ClearZones(cmd.Context()))
+			return a.recordZones(cmd, c, c.ClearZones(cmd.Context()))
 		}),
 	}, &cobra.Command{
 		Use:   "lost ZONE",
@@ -67,7 +70,7 @@ A rack with a comma in its name goes in double quotes: 'north="row 1, left",b'.`
 				}
 				racksIn[zone] = append(racksIn[zone], racks...)
 			}
-			return a.withClient(func(c *client.Client) error { return a.showZones(cmd, c, c.SetZones(cmd.Context(), racksIn)) })
+			return a.withClient(func(c *client.Client) error { return a.recordZones(cmd, c, c.SetZones(cmd.Context(), racksIn)) })
 		},
 	}
 }
@@ -82,6 +85,16 @@ func rackNames(list string) (racks []string) {
 		}
 	}
 	return racks
+}
+
+// recordZones is showZones, but first has an authority.json beside the cluster's file learn the new zones.
+func (a *app) recordZones(cmd *cobra.Command, c *client.Client, failure error) error {
+	if path, err := a.clusterFile(); failure == nil && err == nil && launch.HoldsAuthority(filepath.Dir(path)) {
+		if _, err := launch.ChangeFolder(cmd.Context(), filepath.Dir(path), func(f *launch.Folder) error { return f.Unchecked }); err != nil {
+			cmd.PrintErrf("The zones have changed, but %s still has the old ones: %v\n", config.AuthorityFile, err)
+		}
+	}
+	return a.showZones(cmd, c, failure)
 }
 
 // showZones follows a change, unless that has failed.

@@ -3,6 +3,7 @@ package config
 import (
 	"cmp"
 	"encoding/csv"
+	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -78,6 +79,18 @@ func (m *Member) settleZone(zoneOfRack map[string]string, ofHost string, foundin
 	return nil
 }
 
+// ErrOtherZones means that a plan gives existing nodes other zones than the authority has for them.
+var ErrOtherZones = errors.New("the plan's zones are not the cluster's")
+
+// WithoutZones returns a plan that leaves each host to its rack's zone.
+func (p Plan) WithoutZones() Plan {
+	p.Hosts = slices.Clone(p.Hosts)
+	for i := range p.Hosts {
+		p.Hosts[i].Zone = ""
+	}
+	return p
+}
+
 // checkPlannedZones refuses a plan that has other zones than the nodes that exist, and names the command that changes those.
 func (p Plan) checkPlannedZones(members []Member) error {
 	racksIn, differs := map[string][]string{}, false
@@ -95,7 +108,7 @@ func (p Plan) checkPlannedZones(members []Member) error {
 	for _, zone := range slices.Sorted(maps.Keys(racksIn)) {
 		command += " " + shellWord(zone+"="+rackList(racksIn[zone]))
 	}
-	return fmt.Errorf("the plan's zones are not the cluster's, and changing those moves data. To do so, run this against the running cluster, and then try again: %s", command)
+	return fmt.Errorf("%w, and changing those moves data. To do so, run this against the running cluster, and then try again: %s", ErrOtherZones, command)
 }
 
 // rackList is a line of CSV, as a rack's name may have a comma.

@@ -19,6 +19,8 @@ type Disk struct {
 	SyncFailures float64
 	// CapacityBytes is the size of the disk.
 	CapacityBytes int64
+	// OthersBytes is how much of a disk that has been given a size somebody else has taken.
+	OthersBytes int64
 	// Full makes it seem that somebody else has taken all free space.
 	Full bool
 	// NearlyFull makes it seem that they have left a few GiB.
@@ -81,7 +83,7 @@ func (d *Disk) freeBytes() int64 {
 	case d.CapacityBytes >= roomyBytes:
 		return d.CapacityBytes
 	}
-	return max(d.CapacityBytes-d.UsedBytes(), 0)
+	return max(d.CapacityBytes-d.OthersBytes-d.UsedBytes(), 0)
 }
 
 // Crash cuts the power, after the disk's process was killed. Of the changes

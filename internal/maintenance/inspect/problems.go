@@ -216,9 +216,12 @@ func (o observation) slabProblems() (problems []Problem) {
 		advice := "Keep at least three stores up, with free space; for stripes, as many as they are wide."
 		if marked := placement.Emptied(o.roster); len(marked) >= placement.Copies {
 			advice += " Slabs that rest on these stores' marked folders count too: " + strings.Join(marked, ", ") +
-				`. Stripes that need them get a narrower code, unless repacking is paused or a store is low on disk. Delete "slabs/WITNESS.emptied" in each folder that is the right one. Keep the wrong ones, and copy their *.slab files to the real disks, overwriting nothing.`
+				`. Stripes that need them get a narrower code, unless repacking is paused or that does not fit. Delete "slabs/WITNESS.emptied" in each folder that is the right one. Keep the wrong ones, and copy their *.slab files to the real disks, overwriting nothing.`
 		}
 		doing := "They are being copied, the most endangered first; those of a store that is down, after a minute."
+		if placement.Full(o.roster) {
+			doing = "They wait for room on the stores."
+		}
 		if len(o.roster.AwayZones()) > 0 {
 			doing += " What lies in a zone that is away is waited for."
 		}
@@ -226,7 +229,7 @@ func (o observation) slabProblems() (problems []Problem) {
 	}
 	if rackBound > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs would be lost with one rack, as they date from a time of fewer racks.", rackBound),
-			"Their copies are being moved apart. Stripes that are too wide for the racks are repacked, unless a store is low on disk.",
+			"Their copies are being moved apart. Stripes that are too wide for the racks are repacked where they fit.",
 			"If this lasts, resume repacking, or add stores or free space, above all in the smaller racks."})
 	}
 	if unsurveyed > 0 {

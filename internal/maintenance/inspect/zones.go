@@ -99,25 +99,11 @@ func (o observation) zone(name string) client.ZoneStatus {
 // gapsInShape says where the nodes that there are could not do without a zone, however the data lies.
 func (o observation) gapsInShape() []string {
 	gaps := []string{}
-	staying := func(role config.Role) []*roster.Node {
-		return slices.DeleteFunc(o.roster.WithRole(role), func(n *roster.Node) bool { return !n.Stays() })
-	}
-	stores, metas, replicas := staying(config.Store), staying(config.Meta), o.roster.WantedReplicas()
 	if racks := o.roster.UnzonedRacks(); racks != nil {
 		gaps = append(gaps, "These racks are in no zone: "+strings.Join(racks, ", ")+".")
 	}
-	if !roster.SpanZones(stores) {
-		gaps = append(gaps, fmt.Sprintf("The stores stand in %d of the three zones that it takes to do without one.", len(roster.Zones(stores))))
-	} else {
-		for _, zone := range roster.Zones(stores) {
-			others := slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return n.Zone == zone || n.Disk == roster.Disk_DISK_FULL })
-			if len(others) < placement.Copies {
-				gaps = append(gaps, fmt.Sprintf("Writes would stop with the zone %s, as the others have fewer than three stores with room.", zone))
-			}
-		}
-	}
-	if !roster.Outlive(metas, replicas, domain.Zone) {
-		gaps = append(gaps, fmt.Sprintf("The metadata would stop with a zone: the meta nodes cannot hold a group's %d replicas with a majority outside each.", replicas))
+	for _, gap := range placement.Gaps(o.roster, domain.Zone) {
+		gaps = append(gaps, gap.String())
 	}
 	return gaps
 }
@@ -168,7 +154,7 @@ func (o observation) zoneProblems() (problems []Problem) {
 	if scans, _ := o.slabScans(); scans.ZoneBoundSlabs > 0 {
 		problems = append(problems, Problem{
 			fmt.Sprintf("%d slabs would be lost with one zone, as they date from before the present zones.", scans.ZoneBoundSlabs),
-			"Their copies are being moved apart, unless a zone is away. Stripes that are too wide for the zones are repacked, unless a store is low on disk.",
+			"Their copies are being moved apart, unless a zone is away. Stripes that are too wide for the zones are repacked where they fit.",
 			"If this lasts, resume repacking, or add stores or free space, above all in the smaller zones.",
 		})
 	}

@@ -19,8 +19,6 @@ type Comparison struct {
 	// DifferingBins holds the bins in which it may lack something. In the others it has
 	// each copy that the records list, at its length.
 	DifferingBins entry.BinSet
-	// LowOnDisk says that less than a fifth of its disk is free.
-	LowOnDisk bool
 	// Damaged are the copies that it says are.
 	Damaged []*store.CopyID
 }
@@ -53,7 +51,7 @@ func (t Checker) compare(ctx context.Context, shard uint32, node *roster.Node, r
 		ctx, cancel := t.Runtime.WithTimeout(ctx, storeTimeout)
 		defer cancel()
 		if answer, err := t.Stores.InventoryDigest(ctx, node.Target(), shard); err == nil {
-			held, c.LowOnDisk = entry.InventoryDigestOf(answer.Sums), answer.FreeBytes < answer.TotalBytes/5
+			held = entry.InventoryDigestOf(answer.Sums)
 			c.Damaged = answer.Damaged[:min(len(answer.Damaged), store.MostDamagedCopies)]
 		}
 	}

@@ -66,7 +66,7 @@ func (s *scan) rackScan(ctx context.Context, after uint64) error {
 		unanchored := s.countUnanchored(slabs)
 		bound, toRacks, toZones := boundSlabs(s.plan.roster, slabs)
 		s.rackBound, s.zoneBound = s.rackBound+toRacks, s.zoneBound+toZones
-		_, _ = s.Meta.DoAll(ctx, s.shard, append(s.restripes.byRacks(bound), s.restripes.byMarks(s.plan.roster, unanchored)...)) // The next round tries again.
+		s.wantRestripes(ctx, append(s.restripes.byRacks(bound), s.restripes.byMarks(s.plan.roster, unanchored)...))
 		if pages++; pages < rackScanPages || len(slabs) == 0 {
 			return nil
 		}

@@ -31,6 +31,8 @@ type Health struct {
 	UnderReplicated, Unreadable int64
 	// RackBound slabs would be lost with one rack, though there are three or more, and ZoneBound ones with one zone.
 	RackBound, ZoneBound int64
+	// TooWide stripes have yet to be repacked into a narrower code. For Unfit ones of those the stores lack the room.
+	TooWide, Unfit int64
 	// ZonesUnchecked says that this leader has yet to compare all slabs with the present zones.
 	ZonesUnchecked bool
 	Remainders     []Remainder

@@ -52,7 +52,7 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 		return nil, err
 	}
 	r.suspectDamaged(ctx, shard, stores, comparisons)
-	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(ctx, plan.roster, comparisons)}
+	s := &scan{Repairer: r, shard: shard, examined: map[string]*entry.BinSet{}, plan: plan, restripes: r.planRestripes(ctx, plan.roster)}
 	var differing []inventory.StoreBins
 	for i, node := range stores {
 		// A zone has a part of every slab, and reading all their records would hold up the repairs that cannot wait.
@@ -71,6 +71,7 @@ func (r *Repairer) scan(ctx context.Context, shard uint32, rackScannedTo uint64)
 	}
 	err = s.rackScan(ctx, rackScannedTo)
 	s.visitPassedOver(ctx)
+	s.beginRestripes(ctx)
 	s.waiting.order()
 	plan.order()
 	return s, err
@@ -147,7 +148,7 @@ func (s *scan) check(ctx context.Context, slabs []*catalog.Slab) {
 		s.underReplicated++ // Nobody can tell that they are whole, but the others need not wait for a shard that is down.
 	}
 	s.fenceDamaged(ctx, checked)
-	_, _ = s.Meta.DoAll(ctx, s.shard, s.restripes.byLoss(checked)) // The next scan tries again.
+	s.restripeByLoss(ctx, checked)
 	for _, p := range checked {
 		if p.good < len(p.slab.Copies) {
 			s.underReplicated++
@@ -162,10 +163,14 @@ func (s *scan) check(ctx context.Context, slabs []*catalog.Slab) {
 			}
 		}
 		// Those that have nowhere to go must not fill the list.
-		if p.repairable() && slices.ContainsFunc(p.bad, func(bad *catalog.Copy) bool { return s.target(p.slab, bad) != "" }) {
+		if p.repairable() && s.hasTarget(p) {
 			s.waiting.add(p)
 		}
 	}
+}
+
+func (s *scan) hasTarget(p checkedSlab) bool {
+	return slices.ContainsFunc(p.bad, func(bad *catalog.Copy) bool { return s.target(p.slab, bad) != "" })
 }
 
 // abandonUnfinished gives up the copies that earlier repairs reserved and never

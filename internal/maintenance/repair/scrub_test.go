@@ -68,28 +68,43 @@ func TestTheScrubComesRoundThoughSlabsAreMadeFasterThanItReads(t *testing.T) {
 }
 
 // The pass takes 25 minutes. Each store reads at its own pace, although there is only one shard to go round them.
+// No shard hears the store in its third run, so the fourth must find the same rot again.
 func TestAStoreThatRestartsGoesOnWithItsScrub(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes half an hour of simulated time")
-	}
 	t.Parallel()
 	rig.Play(t, rig.Shape{Stores: 6, HardDisks: 3}, func(c *rig.Cluster) {
 		var slabs []*catalog.Slab
-		for range 6000 / 50 {
+		for range 3000 / 50 {
 			slabs = append(slabs, c.PlantSlabs(50, "store-4", "store-5", "store-6")...)
 		}
-		c.Processes["store-4"].Kill()
-		c.Start("store-4")
-		c.Sleep(22 * time.Minute)
-		first := ""
-		c.RestartOnFaultyDisk("store-4").Fault = func(_ task.Runtime, operation, name string) error {
-			if operation == "read" && first == "" && strings.HasSuffix(name, ".slab") {
-				first = name
+		run := func() (first, last int) {
+			first = -1
+			c.RestartOnFaultyDisk("store-4").Fault = func(_ task.Runtime, operation, name string) error {
+				if operation == "read" && strings.HasSuffix(name, ".slab") {
+					last, _ = slices.BinarySearchFunc(slabs, name, func(s *catalog.Slab, name string) int { return strings.Compare(fileOf(s, 0), name) })
+					if first < 0 {
+						first = last
+					}
+				}
+				return nil
+			}
+			c.Sleep(150 * time.Second)
+			return first, last
+		}
+		_, reached := run()
+		first, last := run()
+		c.Check(first > reached/2 && first <= reached, "it had come to slab %d, and went on with %d", reached, first)
+
+		rotten := last + 1
+		c.Check(c.Disks["store-4"].Rot(fileOf(slabs[rotten], 0)), "nothing was there to rot")
+		c.Carry = func(_ context.Context, _ string, message rpc.Message) error {
+			if digest, ok := message.(*store.InventoryDigestResponse); ok {
+				digest.Damaged = nil
 			}
 			return nil
 		}
-		c.Until("the scrub", time.Minute, func() bool { return first != "" })
-		c.Check(first > fileOf(slabs[1500], 0) && first < fileOf(slabs[5000], 0), "it began with %s, of %s to %s", first, fileOf(slabs[0], 0), fileOf(slabs[5999], 0))
+		_, last = run()
+		first, _ = run()
+		c.Check(last > rotten+100 && first == rotten, "slab %d is rotten, it had come to %d, and went on with %d", rotten, last, first)
 	})
 }
 

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"log/slog"
@@ -30,8 +31,8 @@ const (
 	scrubRetryPause   = 10 * time.Second
 	mostPutOffCopies  = 1 << 20
 	scrubPositionFile = "scrub"
-	// A position is saved savePause after it was reached. By then the shards have heard of the damage before it.
-	savePause = 10 * time.Minute
+	// The position is saved after each savePause, but not beyond damage of which the shard has yet to hear. That has tellingTime to ask.
+	savePause, tellingTime = time.Minute, 10 * time.Minute
 )
 
 // Scrubber reads all of one store's copies, slowly and for ever. See journal/scrubbing.md.
@@ -48,9 +49,15 @@ type Scrubber struct {
 	pace flow.Rate
 	// putOff are the copies whose shards did not answer.
 	putOff []slab.ID
-	// toSave is the position that it had at toSaveAt.
-	saved, toSave uint64
-	toSaveAt      time.Duration
+	// untold is the damage that a restart would make the store forget.
+	untold  []finding
+	saved   uint64
+	savedAt time.Duration
+}
+
+type finding struct {
+	id slab.ID
+	at time.Duration
 }
 
 // Run works until ctx ends.
@@ -60,15 +67,16 @@ func (s *Scrubber) Run(ctx context.Context) {
 			s.saved = binary.BigEndian.Uint64(content)
 		}
 	}
-	s.toSave, s.toSaveAt = s.saved, s.Runtime.Elapsed()
-	for from := s.saved; ; {
-		pause := min(max(time.Duration(s.Meta.Roster().Count(config.Store))*scrubPausePerStore, scrubRoundPause), longestScrubPause)
+	s.savedAt = s.Runtime.Elapsed()
+	// The first pause is short, or a store of a large cluster might restart before each pass.
+	for from, longest := s.saved, savePause; ; {
+		pause := min(max(time.Duration(s.Meta.Roster().Count(config.Store))*scrubPausePerStore, scrubRoundPause), longest)
 		if !task.Sleep(ctx, s.Runtime, pause-task.Jitter(s.Runtime, pause/4)) {
 			return
 		}
 		if s.Meta.InTouch() {
 			s.pass(ctx, from)
-			from = 0
+			from, longest = 0, longestScrubPause
 		}
 	}
 }
@@ -76,18 +84,19 @@ func (s *Scrubber) Run(ctx context.Context) {
 // pass leaves the copies that are made during it to the next. A busy store gets them faster than they are read.
 func (s *Scrubber) pass(ctx context.Context, from uint64) {
 	var page []slab.ID
+	reached := func(position uint64) { s.reach(ctx, position) }
 	for id := range s.Inventory.CopiesFrom(slab.ID{Slab: from}) {
 		if page = append(page, id); len(page) == scrubbedAtOnce {
-			if s.scrubAll(ctx, page, s.reach); ctx.Err() != nil {
+			if s.scrubAll(ctx, page, reached); ctx.Err() != nil {
 				return
 			}
 			page = nil
 			s.retry(ctx)
 		}
 	}
-	s.scrubAll(ctx, page, s.reach)
+	s.scrubAll(ctx, page, reached)
 	if s.putOff = nil; ctx.Err() == nil {
-		s.reach(0)
+		reached(0)
 	}
 }
 
@@ -130,6 +139,9 @@ func (s *Scrubber) scrubAll(ctx context.Context, page []slab.ID, reached func(sl
 		record, own := records.Found[id.Slab], &catalog.Copy{Store: s.Name, Id: id.Copy}
 		if record.Final() && slices.ContainsFunc(record.Copies, own.EqualVT) {
 			s.scrub(ctx, timeline, inventory.Shape(record, own))
+		}
+		if s.Inventory.IsDamaged(id) {
+			s.untold = append(s.untold, finding{id, s.Runtime.Elapsed()})
 		}
 		reached(id.Slab)
 	}
@@ -178,12 +190,29 @@ func (p scrubPace) beyondBytes(length int64) time.Duration {
 }
 
 // reach notes that the scrub has come to a slab.
-func (s *Scrubber) reach(position uint64) {
-	if s.Runtime.Elapsed()-s.toSaveAt < savePause {
+func (s *Scrubber) reach(ctx context.Context, position uint64) {
+	if s.Runtime.Elapsed()-s.savedAt < savePause {
 		return
 	}
-	if s.toSave != s.saved && disk.Replace(s.Memory, scrubPositionFile, disk.WithChecksum(binary.BigEndian.AppendUint64(nil, s.toSave))) == nil {
-		s.saved = s.toSave
+	s.forgetTold(ctx)
+	if len(s.untold) > 0 {
+		position = slices.MinFunc(s.untold, func(a, b finding) int { return cmp.Compare(a.id.Slab, b.id.Slab) }).id.Slab
 	}
-	s.toSave, s.toSaveAt = position, s.Runtime.Elapsed()
+	if position != s.saved && disk.Replace(s.Memory, scrubPositionFile, disk.WithChecksum(binary.BigEndian.AppendUint64(nil, position))) == nil {
+		s.saved = position
+	}
+	s.savedAt = s.Runtime.Elapsed()
+}
+
+func (s *Scrubber) forgetTold(ctx context.Context) {
+	var ids []uint64
+	for _, found := range s.untold {
+		ids = append(ids, found.id.Slab)
+	}
+	ctx, cancel := s.Runtime.WithTimeout(ctx, recordsTimeout)
+	defer cancel()
+	records, _ := s.Meta.Slabs(ctx, ids) // A silent shard has heard nothing.
+	s.untold = slices.DeleteFunc(s.untold, func(found finding) bool {
+		return records.Suspect[found.id.Slab] || !s.Inventory.IsDamaged(found.id) || s.Runtime.Elapsed()-found.at >= tellingTime
+	})
 }

@@ -125,6 +125,6 @@ func (r *Repairer) salvage(ctx context.Context, slab *catalog.Slab) {
 	ctx, cancel := r.Runtime.WithTimeout(ctx, sealTimeout)
 	defer cancel()
 	task.Each(r.Runtime, len(slab.Holders), len(slab.Holders), func(i int) {
-		_, _ = r.Meta.Do(ctx, slab.Holders[i], restripe(slab)) // It stays a suspect, so the next round tries again.
+		_, _ = r.Meta.Do(ctx, slab.Holders[i], restripe(slab.Id)) // It stays a suspect, so the next round tries again.
 	})
 }

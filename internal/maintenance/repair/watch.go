@@ -120,6 +120,7 @@ func (w *watch) scanAnew(ctx context.Context, now topology) error {
 	w.setHealth(w.shard, Health{
 		Epoch: now.epoch, UnderReplicated: max(found.underReplicated, unanchored, awaiting, w.suspects.unrepaired()), Unreadable: max(found.unreadable, w.suspects.unreadable()),
 		RackBound: sum(w.rackCounts, found.rackBound), ZoneBound: sum(w.zoneBound, found.zoneBound), ZonesUnchecked: w.zones.pending(),
+		TooWide: found.restripes.count, Unfit: found.restripes.unfit,
 		Remainders: found.plan.remainders, RebalancedRound: w.Health(w.shard).RebalancedRound, recounts: now.recounts,
 	})
 	now.round = found.plan.roster.Rebalance.GetRound()

@@ -35,12 +35,11 @@
 //   - Three fragments of 6+3, or two of 4+2. No two share a host, if that can be avoided.
 //   - A minority of a group's replicas, and of its panel. They span as many racks as they can.
 //
-// The wait for a zone that is away ends when some of its stores are up, and at most two or a quarter of them are
-// still down. Those then have the usual minute. A zone that was never wholly down is repaired like any other set of
-// stores.
+// The wait for a zone that is away ends when most of its stores are up. The others then have the usual minute.
+// A zone that was never wholly down is repaired like any other set of stores.
 //
 // Once the operator calls a zone lost, its data is rebuilt in the others. If two zones are left, they no longer
 // promise to outlive one, and with under nine stores their stripes are repacked into a narrower code. The zone is
-// lost until at least three of its stores, and half of them, are back or replaced, or until all the others are
-// drained.
+// lost until at least three of its stores, and half of them, are back or replaced, or most of them are up, or
+// all the others are drained.
 package placement

@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"cmp"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/config"
@@ -9,7 +10,7 @@ import (
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// Forecast plays a drain through on paper. The sum of the free space says little: a
+// Forecast plays a drain or a rebuild through on paper. The sum of the free space says little: a
 // store may hold only one copy of a slab, and a rack or a zone only a few.
 type Forecast struct {
 	planned *roster.Roster
@@ -62,6 +63,29 @@ func (f *Forecast) place(code entry.Code, kept []string, count int, bytes int64)
 			return false
 		}
 		kept, paths = append(kept, roomiest.Name), append(paths, roomiest.Path())
+	}
+	return true
+}
+
+// Add books the room for a new slab of which each copy has so many bytes. If that does not fit now, it books nothing and reports false.
+func (f *Forecast) Add(code entry.Code, bytes int64) bool {
+	var taken []*roster.Node
+	var paths []domain.Path
+	caps, roomiestFirst := Caps(f.planned, code), slices.Clone(f.stores)
+	if code.Striped() {
+		roomiestFirst = BulkStores(f.planned)
+	}
+	slices.SortStableFunc(roomiestFirst, func(a, b *roster.Node) int { return cmp.Compare(f.room[b.Name], f.room[a.Name]) })
+	for _, n := range roomiestFirst {
+		if len(taken) < code.Width() && TakesSlabs(n) && f.room[n.Name] >= bytes && n.Path().Beside(paths).Below(caps) {
+			taken, paths = append(taken, n), append(paths, n.Path())
+		}
+	}
+	if len(taken) < code.Width() {
+		return false
+	}
+	for _, n := range taken {
+		f.room[n.Name] -= bytes
 	}
 	return true
 }

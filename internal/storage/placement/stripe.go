@@ -28,6 +28,9 @@ func LastingColdCode(current *roster.Roster) entry.Code {
 	return widestOn(BulkStores(current), func(n *roster.Node) bool { return n.InService() && !n.GivenUp })
 }
 
+// ServingCode is ColdCode for when all stores that are up have room.
+func ServingCode(current *roster.Roster) entry.Code { return widestOn(BulkStores(current), hasReserve) }
+
 func widestOn(stores []*roster.Node, usable func(*roster.Node) bool) entry.Code {
 	for code := entry.WidestCode; code.Striped(); code-- {
 		if hasPlaces(code.Width(), stores, stripeCaps(code, stores), usable) {

@@ -17,6 +17,7 @@ func (e *Engine) Assemble(ctx context.Context, id ID, shape Shape, supply Supply
 	if err := e.hasRoom(SpaceNormal); err != nil {
 		return err
 	}
+	defer e.assembling.begin(id)()
 	draft := fmt.Sprintf("%s.%d%s", id.FileName(), e.drafts.Add(1), draftSuffix)
 	file, err := e.dir.Create(draft)
 	if err != nil {

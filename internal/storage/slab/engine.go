@@ -34,6 +34,8 @@ type Engine struct {
 	// cramped says that the probe met a lack of space that the free blocks do not show: of inodes, or under a quota.
 	cramped atomic.Bool
 	drafts  atomic.Uint64
+	// assembling has the copies that have a draft.
+	assembling draftList
 	// These count the reads of verifications, so that the probe notices one that never ends.
 	readsBegun, readsEnded atomic.Uint64
 	// Syncs of the directory take turns, so that none can succeed on the

@@ -1,6 +1,7 @@
 package slab
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -38,6 +39,8 @@ type spares struct {
 	mu    sync.Mutex
 	files []spare // The oldest comes first.
 	bytes int64
+	// suspensions counts those who want no file to become a spare, or a spare to be reused.
+	suspensions int
 }
 
 // keep takes a file away from its name, and reports whether it did. The bytes are
@@ -48,7 +51,7 @@ func (s *spares) keep(name string, size int64) bool {
 		return false
 	}
 	s.mu.Lock()
-	fits := len(s.files) < mostSpares && s.bytes+size <= mostSpareBytes
+	fits := s.suspensions == 0 && len(s.files) < mostSpares && s.bytes+size <= mostSpareBytes
 	if fits {
 		s.files, s.bytes = append(s.files, kept), s.bytes+size
 	}
@@ -72,7 +75,7 @@ func (s *spares) takeFitting(expectedBytes int64) (spare, bool) {
 	return s.take(func(files []spare) int {
 		best, least := -1, int64(MaxLength)
 		for i, file := range files {
-			if off := max(file.size-expectedBytes, expectedBytes-file.size); off < least && off <= min(file.size, expectedBytes) {
+			if off := max(file.size-expectedBytes, expectedBytes-file.size); s.suspensions == 0 && off < least && off <= min(file.size, expectedBytes) {
 				best, least = i, off
 			}
 		}
@@ -95,4 +98,24 @@ func (s *spares) take(choose func([]spare) int) (taken spare, found bool) {
 
 func (s *spares) discard(unwanted spare) {
 	_ = s.freer.remove(unwanted.name) // Failing this, the next start removes it.
+}
+
+func (s *spares) suspend() (resume func()) {
+	add := func(count int) {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		s.suspensions += count
+	}
+	add(1)
+	return func() { add(-1) }
+}
+
+func (s *spares) discardAll() (failure error) {
+	for {
+		last, found := s.take(func(files []spare) int { return len(files) - 1 })
+		if !found {
+			return failure
+		}
+		failure = cmp.Or(failure, unlessMissing(s.freer.remove(last.name)))
+	}
 }

@@ -22,7 +22,7 @@ const (
 	hardDiskDeletes = 8
 )
 
-// Inventory is a store's copies. Only Delete and Usage call on the disk.
+// Inventory is a store's copies. Listing them makes no call to the disk.
 type Inventory interface {
 	// Homes returns the shards that are home to some of the copies.
 	Homes() []uint32
@@ -36,7 +36,11 @@ type Inventory interface {
 	CopiesFrom(first slab.ID) iter.Seq[slab.ID]
 	// Scrub is IsSound for the scrub, by a record from a timeline of the copy's home shard (scrub.go).
 	Scrub(ctx context.Context, timeline uint64, request *ShapeRequest, pace func(bytes int64)) error
+	IsDamaged(id slab.ID) bool
 	Usage() Usage
+	Stat(id slab.ID) (slab.Info, error)
+	Drafts() []slab.ID
+	DropRemnants(ctx context.Context) error
 	RestoreReservation(id slab.ID, growthBytes int64)
 	CorrectReservation(id slab.ID, growthBytes int64)
 	Reservations() []slab.Reservation

@@ -57,6 +57,14 @@ func (d *damagedCopies) of(home uint32, exists func(slab.ID) bool) (copies []*Co
 	return copies[max(len(copies)-MostDamagedCopies, 0):]
 }
 
+// IsDamaged reports whether the scrub has found a copy damaged, and that is still here.
+func (i localInventory) IsDamaged(id slab.ID) bool {
+	d := &i.server.damaged
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.byHome[entry.ShardOf(id.Slab)][id] && i.Has(id)
+}
+
 // Scrub returns an error only if it cannot tell whether the copy is sound.
 func (i localInventory) Scrub(ctx context.Context, timeline uint64, request *ShapeRequest, pace func(bytes int64)) error {
 	s := i.server
