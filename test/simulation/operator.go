@@ -211,11 +211,15 @@ func (o *operator) metasByRack(but *machine) map[string]int {
 
 // outlivesARack reports whether the replicas fit on the meta nodes but for one, with no majority in a rack.
 func (o *operator) outlivesARack(but *machine) bool {
-	replicas, seats := cmp.Or(o.replicas, o.config.Replicas), 0
+	replicas := cmp.Or(o.replicas, o.config.Replicas)
+	return o.seats(but, replicas) >= replicas || replicas == 1
+}
+
+func (o *operator) seats(but *machine, replicas int) (seats int) {
 	for _, count := range o.metasByRack(but) {
 		seats += min(count, replicas/2)
 	}
-	return seats >= replicas || replicas == 1
+	return seats
 }
 
 // replaceLostStores gives a drain that waits for room what it waits for.
@@ -278,6 +282,9 @@ func (o *operator) changeReplicas() {
 	count := oneOf(o.world, 3, 5)
 	for len(o.with(config.Meta)) < count {
 		o.addMeta()
+	}
+	for o.outlivesARack(nil) && o.seats(nil, count) < count { // The change would be refused, with this advice.
+		o.addMetaInANewRack()
 	}
 	o.retry(func(by members.Operator, ctx context.Context) error { return by.SetReplicas(ctx, count) })
 	o.replicas = count
