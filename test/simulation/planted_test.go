@@ -268,7 +268,7 @@ func plantedBugs() []plantedBug {
 			{"maintenance/reclaim/orphans.go", "if errors.Is(err, errMoreOrphans) {", "for task.Sleep(ctx, s.Runtime, 30*time.Millisecond) { _, _ = s.round(ctx)"},
 		}},
 		{"stripes left short", `lack a fragment`, []edit{
-			{"maintenance/repair/restripe.go", "left > 0 && len(wanted) > 0", "left < 0 && len(wanted) > 0"},
+			{"maintenance/repair/restripe.go", "s.shortLeft = mostShortRestripes", ""},
 		}},
 	}
 }

@@ -33,6 +33,8 @@ type restripePlan struct {
 	afterDrains, afterLosses entry.Code
 	// wanted are those that still have live bytes, but for a drain's.
 	wanted []wantedRestripe
+	// shortLeft is how many more of them may be under way.
+	shortLeft int
 	// count is how many were wanted, and unfit how many of the most urgent have no room.
 	count, unfit int64
 }
@@ -57,6 +59,7 @@ func (r *Repairer) planRestripes(ctx context.Context, current *roster.Roster) re
 	if planned.Striped() && !s.afterDrains.Striped() && slices.ContainsFunc(current.WithRole(config.Store), (*roster.Node).Draining) && !r.copiesFit(ctx, current) {
 		s.afterDrains, s.afterLosses = entry.Code_CODE_4_2, entry.Code_CODE_4_2
 	}
+	s.shortLeft = mostShortRestripes
 	return s
 }
 
@@ -190,14 +193,14 @@ func (s *scan) beginRestripes(ctx context.Context) {
 	code, forecast := min(placement.RepackCode(current), plan.afterLosses), placement.NewForecast(current, s.roomOnStores(ctx, current))
 	cheap := code.Striped() || !placement.AnyFull(current) && s.copiesFit(ctx, current)
 	var commands []*catalog.Command
-	for left, wanted := mostShortRestripes, plan.wanted; left > 0 && len(wanted) > 0; wanted = wanted[1:] {
+	for wanted := plan.wanted; plan.shortLeft > 0 && len(wanted) > 0; wanted = wanted[1:] {
 		stripe, hold := wanted[0], wanted[0].hold
 		if stripe.spares > 0 && !cheap || !forecast.Add(code, hold.LiveLength()*int64(hold.Code.Needed())/int64(code.Needed())) {
 			plan.unfit++
 		} else if !hold.MustEvacuate {
-			commands, left = append(commands, restripe(stripe.slab)), left-1
+			commands, plan.shortLeft = append(commands, restripe(stripe.slab)), plan.shortLeft-1
 		} else if !stripe.damaged {
-			left--
+			plan.shortLeft--
 		}
 	}
 	_, _ = s.Meta.DoAll(ctx, s.shard, commands) // The next scan tries again.
