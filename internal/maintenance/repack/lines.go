@@ -10,10 +10,6 @@ import (
 	"fernhill.example/quarry/internal/storage/codec"
 )
 
-// An index may add one part in storedShare to a chunk's stored bytes. A repetitive log compresses far better than its words
-// do, and so it may also take one part in plainShare of the text, and leastIndexRoom. With less room than it wants, it rules out less.
-const storedShare, plainShare, leastIndexRoom = 4, 32, 2 << 10
-
 // indexEdition is what new indexes may be marked with.
 func (r *Repacker) indexEdition() uint32 {
 	if r.meta.Roster().Allows(protocol.SecondIndexEdition) {
@@ -68,7 +64,7 @@ func (o *output) indexLines() {
 		o.lines = &entry.ChunkLines{}
 	default:
 		var index []byte
-		room := min(max(len(o.stored)/storedShare, len(o.plain)/plainShare, leastIndexRoom), len(o.plain)-len(o.stored))
+		room := lineindex.Room(len(o.plain), len(o.stored))
 		index, o.lines = lineindex.Build(o.plain, o.blocks.PlainEnds, room, [lineindex.KeyBytes]byte(o.key))
 		o.stored = append(o.stored, index...)
 	}
