@@ -60,6 +60,7 @@ type Reader struct {
 	borrowed flow.Claim
 	ownInUse bool
 	slow     bool
+	unpinning
 }
 
 // Open starts a read. When it returns, the first bytes are at hand.
@@ -92,6 +93,7 @@ func (f *fetcher) open(ctx context.Context, target *catalog.Target, part Selecti
 			r.Close()
 			return nil, err
 		}
+		r.dueAt = f.rt.Elapsed() + unpinPause
 		return r, nil
 	})
 }
@@ -125,6 +127,9 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 	for len(r.windows) > 0 {
 		next := r.windows[0]
 		data, err := next.Result()
+		if err == nil {
+			err = r.fillFromCopy(data, r.Range.From+written)
+		}
 		if err != nil {
 			return written, err
 		}
@@ -134,7 +139,7 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 		}
 		sender.NoteReading(r.ctx) // A copy or a checksum is a write that reads.
 		began := r.fetcher.rt.Elapsed()
-		count, err := w.Write(data)
+		count, err := r.writeUnpinning(w, data)
 		if written += int64(count); err != nil {
 			return written, err
 		}
@@ -151,5 +156,6 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 func (r *Reader) Close() {
 	r.cancel()
 	r.version.close()
+	r.unpinning.close()
 	r.borrowed.Release()
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -51,6 +52,9 @@ func (r *Reader) fetchAhead() error {
 		data, parts, err := r.nextWindow(*buffer)
 		if err != nil {
 			return err
+		}
+		if r.copied != nil {
+			parts = slices.DeleteFunc(parts, func(p chunks.Part) bool { return p.Extent.Chunk.Staged })
 		}
 		wait := r.throttle(from, len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(f.rt, func() ([]byte, error) {
