@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"log/slog"
 	"math"
@@ -28,9 +27,12 @@ func cgroupMemory(logger *slog.Logger) budget.Memory {
 }
 
 // collectorLimit is for limitGarbage. It leaves a quarter of the memory for the
-// program's code, its sockets' buffers and its dirty pages, which the cgroup counts too.
-func collectorLimit(memory budget.Memory, role config.Role, hotImageBytes func() int64) func(usedBytes int64) int64 {
-	ceiling := cmp.Or(int64(memory-memory/4), math.MaxInt64)
+// program's code, its sockets' buffers and its dirty pages, which the cgroup counts too. Only the collector counts the ballast.
+func collectorLimit(memory budget.Memory, ballastBytes int64, role config.Role, hotImageBytes func() int64) func(usedBytes int64) int64 {
+	ceiling := int64(memory-memory/4) + ballastBytes
+	if memory == budget.NoLimit {
+		ceiling = math.MaxInt64
+	}
 	var meta metaLimit
 	return func(usedBytes int64) int64 {
 		switch role {

@@ -25,7 +25,8 @@ import (
 // ctx ends. Nothing depends on a clean stop, so it does not attempt much of one.
 func Run(ctx context.Context, identity *config.Identity, path string, logger *slog.Logger) error {
 	c := identity.Node
-	defer runtime.KeepAlive(tuneRuntime(c.Role))
+	ballast := tuneRuntime(c.Role)
+	defer runtime.KeepAlive(ballast)
 	dir, err := disk.Open(path)
 	if err != nil {
 		return err
@@ -91,7 +92,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 			public = tls.NewListener(public, identity.PublicTLSConfig())
 		}
 		n.jobs = append(n.jobs, func(ctx context.Context) error {
-			return httpserver.Serve(ctx, public, handler, logger)
+			return httpserver.Serve(ctx, public, handler, w.Memory, logger)
 		})
 	}
 	if c.Role == config.Gateway || c.Role == config.Meta {
@@ -102,7 +103,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		n.always(func(ctx context.Context) { paceThreads(ctx, n.Runtime, admission.Connections) })
 	}
 	n.always(func(ctx context.Context) {
-		limitGarbage(ctx, n.Runtime, collectorLimit(w.Memory, c.Role, n.hotImageBytes))
+		limitGarbage(ctx, n.Runtime, collectorLimit(w.Memory, int64(len(ballast)), c.Role, n.hotImageBytes))
 	})
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "release", protocol.Release(), "speaks", n.Speaks)
 	return n.Run(ctx)

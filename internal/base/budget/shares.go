@@ -25,7 +25,7 @@ var (
 	// Documents is the XML bodies of S3 requests, once parsed.
 	Documents = gateway.share(32, 128)
 	// HeldAnswers wait for earlier ones on their connection.
-	HeldAnswers = gateway.share(8, 32)
+	HeldAnswers = gateway.share(8, 64)
 	// RequestedRepacks is the rounds of the repacks and rescues that a gateway makes itself.
 	RequestedRepacks = gateway.share(64, 1280)
 )
@@ -36,22 +36,26 @@ var (
 	StoreCache = meta.share(56, 200)
 	// RecordCache is the names, entries and holds that the shards have used lately.
 	RecordCache = meta.share(16, 64)
+	// DecodedRecords is the latest of those, decoded.
+	DecodedRecords = meta.share(48, 2048)
+	// RecentChanges is the names that have lately changed, for those who follow a prefix.
+	RecentChanges = meta.share(24, 1024)
 	// HotFiles is the files that are being appended to. Half of it is for the versions of them that open views keep alive.
-	HotFiles = meta.share(96, 384)
+	HotFiles = meta.share(80, 384)
 	// WriteBack is what has been applied, and has yet to reach the store. It follows from the
 	// length of the log's segments, which shrink with it, and from HotFiles.
-	WriteBack = meta.share(136, 544)
+	WriteBack = meta.share(112, 448)
 	// UnflushedLog is the committed entries that the store would lack after a crash, so it bounds a replay too.
 	UnflushedLog = meta.share(96, 1024)
 	// KeptLog is the entries before those, which each replica keeps in case a peer lags.
 	KeptLog = meta.share(48, 384)
 	// AbsentLog is what a leader keeps beyond that for replicas that lag or are down, and CatchUpLog for those that it has sent a snapshot.
 	AbsentLog  = meta.share(32, 1024)
-	CatchUpLog = meta.share(112, 2048)
+	CatchUpLog = meta.share(96, 2048)
 	// Receipts is their index. The rest of it lies in files, which the kernel caches as it can.
 	Receipts = meta.share(48, 16<<10)
 	// Watches is the gateways' calls that wait for a file to change. Beyond it, they ask again and again.
-	Watches = meta.share(64, 512)
+	Watches = meta.share(48, 512)
 )
 
 // A repacker's shares.

@@ -70,8 +70,8 @@ func brokenBody(cause error) error {
 	if errors.Is(cause, keyring.ErrUnknown) {
 		return keyring.ErrUnknown // It was cut off because its key was revoked.
 	}
-	if errors.Is(cause, chunks.ErrLost) {
-		return cause // The body is another file, which is being copied.
+	if errors.Is(cause, chunks.ErrLost) || errors.Is(cause, ErrOverloaded) {
+		return cause // The body is another file, which is being copied, or found no core to be decoded on.
 	}
 	if errors.Is(cause, os.ErrDeadlineExceeded) {
 		return ErrStalledBody

@@ -23,6 +23,8 @@ const (
 	// prefetchBytes of an encoded body are read before it gets a decoder. Most bodies are
 	// shorter, so they hold the decoder's memory only for as long as decoding takes.
 	prefetchBytes = 64 << 10
+	// decodedPerTurn takes a few milliseconds at most.
+	decodedPerTurn = 1 << 20
 )
 
 // decoder is a decompressor that can be used again.
@@ -60,8 +62,8 @@ func (s *Service) Decode(ctx context.Context, name string, body io.Reader) (io.R
 	if err != nil {
 		return nil, ErrOverloaded
 	}
-	d := &decodedBody{encoding: e, memory: memory, encoded: prefetchBuffers.Get().(*bufio.Reader)}
-	d.encoded.Reset(encodedBody{body})
+	d := &decodedBody{ctx: ctx, core: s.decodingCores.Core(flowKeyOf(ctx)), encoding: e, memory: memory, encoded: prefetchBuffers.Get().(*bufio.Reader)}
+	d.encoded.Reset(encodedBody{body, d})
 	if err := d.begin(ctx); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
@@ -70,6 +72,10 @@ func (s *Service) Decode(ctx context.Context, name string, body io.Reader) (io.R
 
 // decodedBody gives its memory back as soon as it ends, which is before its write commits.
 type decodedBody struct {
+	ctx context.Context
+	// core is held while decoding is set, except for the waits for the client. A few bytes of the client's may keep it busy for long.
+	core     flow.Core
+	decoding bool
 	encoding *encoding
 	memory   flow.Claim
 	encoded  *bufio.Reader
@@ -97,7 +103,7 @@ func (d *decodedBody) Read(buffer []byte) (count int, err error) {
 	if d.err != nil {
 		return 0, d.err
 	}
-	if count, err = d.decoder.Read(buffer); err == nil {
+	if count, err = d.decode(buffer); err == nil {
 		return count, nil
 	}
 	if errors.Is(err, zstd.ErrWindowSizeExceeded) || errors.Is(err, zstd.ErrDecoderSizeExceeded) {
@@ -105,6 +111,17 @@ func (d *decodedBody) Read(buffer []byte) (count int, err error) {
 	}
 	_ = d.Close() // It cannot fail.
 	d.err = err
+	return count, err
+}
+
+func (d *decodedBody) decode(buffer []byte) (int, error) {
+	if err := d.core.Take(d.ctx); err != nil {
+		return 0, err
+	}
+	d.decoding = true
+	count, err := d.decoder.Read(buffer[:min(len(buffer), decodedPerTurn)])
+	d.decoding = false
+	d.core.Leave()
 	return count, err
 }
 
@@ -124,10 +141,17 @@ func (d *decodedBody) Close() error {
 
 // encodedBody disguises the error of a request that broke off. Between two frames, the
 // zstd decoder would take io.ErrUnexpectedEOF for the end of its input.
-type encodedBody struct{ io.Reader }
+type encodedBody struct {
+	io.Reader
+	of *decodedBody
+}
 
 func (b encodedBody) Read(buffer []byte) (int, error) {
+	b.of.core.Leave()
 	count, err := b.Reader.Read(buffer)
+	if b.of.decoding && err == nil {
+		err = b.of.core.Take(b.of.ctx)
+	}
 	if errors.Is(err, io.ErrUnexpectedEOF) {
 		err = errors.New("the request broke off")
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -30,7 +31,7 @@ func TestAServerThatStopsCarriesOutTheWritesInItsBacklogWhoseClientsHaveLeft(t *
 		var served atomic.Int64
 		count := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { served.Add(1) })
 		began := time.Now()
-		if err := Serve(stopped, l, count, slog.New(slog.DiscardHandler)); err != nil {
+		if err := Serve(stopped, l, count, budget.NoLimit, slog.New(slog.DiscardHandler)); err != nil {
 			t.Fatal(err)
 		}
 		if time.Since(began) < stopGrace/4 {

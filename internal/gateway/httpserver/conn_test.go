@@ -16,6 +16,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -38,7 +39,7 @@ func serve(t testing.TB, l net.Listener, handler http.Handler) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		defer close(stopped)
-		if err := Serve(ctx, l, handler, slog.New(slog.DiscardHandler)); err != nil {
+		if err := Serve(ctx, l, handler, budget.NoLimit, slog.New(slog.DiscardHandler)); err != nil {
 			t.Error(err)
 		}
 	}()

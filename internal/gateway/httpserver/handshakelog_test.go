@@ -10,6 +10,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"fernhill.example/quarry/internal/base/budget"
 )
 
 func TestFailedHandshakesDoNotFillTheLog(t *testing.T) {
@@ -18,7 +20,7 @@ func TestFailedHandshakesDoNotFillTheLog(t *testing.T) {
 	ctx, stop := context.WithCancel(t.Context())
 	stopped, began := make(chan error), time.Now()
 	go func() {
-		stopped <- Serve(ctx, tls.NewListener(l, &tls.Config{}), http.NotFoundHandler(), slog.New(slog.NewTextHandler(&log, nil)))
+		stopped <- Serve(ctx, tls.NewListener(l, &tls.Config{}), http.NotFoundHandler(), budget.NoLimit, slog.New(slog.NewTextHandler(&log, nil)))
 	}()
 	for range 50 {
 		stranger, err := net.Dial("tcp", l.Addr().String())

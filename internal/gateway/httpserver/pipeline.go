@@ -29,8 +29,8 @@ const (
 	pause = 250 * time.Millisecond
 	// maxHeldBytes has room for about 2,500 answers. Any more go to a file.
 	maxHeldBytes = 1 << 20
-	// allHeldBytes is what the connections of one port can hold together.
-	allHeldBytes = 32 << 20
+	// mostPorts divide a gateway's memory for those.
+	mostPorts = 2
 	// trialUploads is how many of ffmpeg's first answers are held in any case, to see whether it waits for them.
 	trialUploads = 4
 	// refusalWait is how long an answer that is ready before its request has ended is held at most.

@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/tcp"
@@ -26,10 +27,10 @@ func Stopping(ctx context.Context) bool { return errors.Is(context.Cause(ctx), e
 
 // Serve serves HTTP on a listener from Listen, which may be wrapped in TLS, until ctx ends.
 // Requests then get a moment to finish.
-func Serve(ctx context.Context, l net.Listener, handler http.Handler, logger *slog.Logger) error {
+func Serve(ctx context.Context, l net.Listener, handler http.Handler, memory budget.Memory, logger *slog.Logger) error {
 	s := &server{
 		handler: handler, logger: logger, sessions: map[*session]struct{}{},
-		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: allHeldBytes}),
+		heldAnswers: flow.NewLimit(task.System(), flow.Config{Capacity: memory.Of(budget.HeldAnswers) / mostPorts}),
 		overflows:   flow.NewLimit(task.System(), flow.Config{Capacity: allOverflowBytes}),
 	}
 	if s.async, _ = handler.(AsyncHandler); s.async != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -30,7 +31,9 @@ func TestClientsThatReadNoAnswersDoNotDelayAStop(t *testing.T) {
 				begun.Add(1)
 				_, _ = w.Write(refusal)
 			}
-			go func() { stopped <- Serve(ctx, listener, http.HandlerFunc(refuse), slog.New(slog.DiscardHandler)) }()
+			go func() {
+				stopped <- Serve(ctx, listener, http.HandlerFunc(refuse), budget.NoLimit, slog.New(slog.DiscardHandler))
+			}()
 			for range clients {
 				conn, err := net.Dial("tcp", listener.Addr().String())
 				if err != nil {

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
@@ -83,7 +84,7 @@ func listen(t *testing.T, p patience, step func(step, query string) int) (_ *sit
 	return s, func() {
 		ctx, stop := context.WithCancel(context.Background())
 		var serving sync.WaitGroup
-		serving.Go(func() { _ = httpserver.Serve(ctx, l, s, slog.New(slog.DiscardHandler)) })
+		serving.Go(func() { _ = httpserver.Serve(ctx, l, s, budget.NoLimit, slog.New(slog.DiscardHandler)) })
 		t.Cleanup(func() {
 			stop()
 			serving.Wait()

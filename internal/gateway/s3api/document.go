@@ -11,6 +11,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 )
 
@@ -65,7 +66,7 @@ func (x *exchange) readDocument(value any) error {
 
 // reserve takes some of the documents' memory until the request ends.
 func (x *exchange) reserve(memory int64) error {
-	if x.document.Held()+memory > documentMemory/2 {
+	if x.document.Held()+memory > x.Memory.Of(budget.Documents)/2 {
 		return malformedXML("the body has too many elements")
 	}
 	return x.document.Grow(x.ctx, memory)

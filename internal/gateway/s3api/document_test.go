@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 )
@@ -22,7 +23,7 @@ func heapBytes() int64 {
 
 // Each request here has decoded its document, and waits for a shard.
 func TestDecodedDocumentsStayWithinTheirMemory(t *testing.T) {
-	d := New(Config{}).(*handler)
+	d := New(Config{Memory: budget.LeastBytes}).(*handler)
 	var waiting []*completion
 	send := func(text string) error {
 		x := &exchange{handler: d, ctx: t.Context(), signature: &signature{payload: unsignedPayload}}
@@ -39,14 +40,14 @@ func TestDecodedDocumentsStayWithinTheirMemory(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	if held := heapBytes() - before; held > documentMemory {
+	if held := heapBytes() - before; held > d.Memory.Of(budget.Documents) {
 		t.Fatalf("%d documents hold %d MiB", len(waiting), held>>20)
 	}
 	runtime.KeepAlive(waiting)
 }
 
 func TestADecodedLifecycleStaysWithinItsCharge(t *testing.T) {
-	x := &exchange{handler: New(Config{}).(*handler), ctx: t.Context(), signature: &signature{payload: unsignedPayload}}
+	x := &exchange{handler: New(Config{Memory: budget.LeastBytes}).(*handler), ctx: t.Context(), signature: &signature{payload: unsignedPayload}}
 	x.r = httptest.NewRequest(http.MethodPut, "/", strings.NewReader("<L>"+strings.Repeat("<Rule/>", 300_000)+"</L>"))
 	var document lifecycle
 	before := heapBytes()

@@ -13,6 +13,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/metrics"
 	"fernhill.example/quarry/internal/base/task"
@@ -27,8 +28,6 @@ import (
 )
 
 const (
-	// documentMemory bounds the XML bodies that are in memory at once, and what they are decoded into.
-	documentMemory  = 128 << 20
 	decodedAtOnce   = 4
 	keptSigningKeys = 256
 
@@ -42,6 +41,7 @@ type Config struct {
 	Keys    *keyring.Ring
 	Trail   *audit.Trail
 	Hosts   Hosts
+	Memory  budget.Memory
 	Metrics metrics.API
 	Logger  *slog.Logger
 }
@@ -60,7 +60,7 @@ func New(c Config) http.Handler {
 	keys, _ := lru.New[signer, []byte](keptSigningKeys) // It fails only for a size of zero.
 	return &handler{
 		Config:    c,
-		documents: flow.NewLimit(rt, flow.Config{Capacity: documentMemory}),
+		documents: flow.NewLimit(rt, flow.Config{Capacity: c.Memory.Of(budget.Documents)}),
 		decoding:  flow.NewSemaphore(rt, decodedAtOnce),
 
 		signingKeys: keys,

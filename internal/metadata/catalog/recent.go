@@ -4,9 +4,10 @@ import (
 	"sort"
 	"strings"
 	"sync"
+	"unsafe"
 )
 
-// mostRecent is how many changes a replica remembers. That is some seconds of a busy shard, and followers ask several times a second.
+// mostRecent is how many changes a replica remembers, if it has the memory. That is some seconds of a busy shard, and followers ask several times a second.
 const mostRecent = 1 << 15
 
 // recentChanges has the files that a replica has lately written back, by log index. It is no part of the shard's state.
@@ -19,6 +20,7 @@ type recentChanges struct {
 	changes        []recentChange
 	// unasked counts the changes since the last question.
 	unasked int
+	bytes   int
 }
 
 // recentChange is one name of a changed file.
@@ -27,8 +29,10 @@ type recentChange struct {
 	name        string
 }
 
+func (c recentChange) bytes() int { return 2*int(unsafe.Sizeof(c)) + len(c.name) }
+
 // note takes the files that are about to be written back.
-func (r *recentChanges) note(index uint64, entries *entryTable) {
+func (r *recentChanges) note(index uint64, entries *entryTable, mostBytes int) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.flushed = index; !r.on {
@@ -36,13 +40,15 @@ func (r *recentChanges) note(index uint64, entries *entryTable) {
 	}
 	for _, file := range entries.records.changed {
 		for _, link := range entries.records.decoded[file].record.GetLinks() {
-			r.changes, r.unasked = append(r.changes, recentChange{index, file, link.Name}), r.unasked+1
+			change := recentChange{index, file, link.Name}
+			r.changes, r.unasked, r.bytes = append(r.changes, change), r.unasked+1, r.bytes+change.bytes()
 		}
 	}
-	if excess := len(r.changes) - mostRecent; r.unasked > mostRecent {
-		r.on, r.changes = false, nil
-	} else if excess > 0 {
-		r.since, r.changes = r.changes[excess-1].index, r.changes[excess:]
+	if r.unasked > mostRecent {
+		r.on, r.changes, r.bytes = false, nil, 0
+	}
+	for len(r.changes) > mostRecent || r.bytes > mostBytes {
+		r.since, r.bytes, r.changes = r.changes[0].index, r.bytes-r.changes[0].bytes(), r.changes[1:]
 	}
 }
 

@@ -127,7 +127,7 @@ func (t *ruleTable) queueChanged(these, others *entry.RuleSet) {
 func (s *Shard) walkPrefix(key []byte) {
 	prefix, after := string(key[len(prefixQueue.key()):]), ""
 	s.r.Get(key, func(value []byte) { after = string(value) })
-	s.names.records.flush(s.w, s.Limits.DecodedRecords) // Or the scan would miss the names of the last few commands.
+	s.names.records.flush(s.w, s.decodedBound()) // Or the scan would miss the names of the last few commands.
 	keys := firstKeys(s.r, bindingKey(max(prefix, after+"\x00")), bindingKey(prefix+pastAll), sweepLimit)
 	for _, key := range keys {
 		after = string(key[len(bindingKey("")):])

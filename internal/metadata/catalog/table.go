@@ -38,6 +38,8 @@ type table[K cmp.Ordered, V any, P message[V]] struct {
 	// last is the decoded record that was used last, under lastID. A command asks for the same one again and again.
 	last   decoded[P]
 	lastID K
+	// longest is the most bytes that any of the decoded records has had in the store.
+	longest int
 	// These are buffers.
 	key, encoded []byte
 }
@@ -89,6 +91,7 @@ func (t *table[K, V, P]) load(r kv.Reader, id K) P {
 	if t.encoded, exists = t.cached.read(r, t.key, t.encoded[:0]); !exists {
 		return nil
 	}
+	t.longest = max(t.longest, len(t.encoded))
 	return decode[V, P](t.key, t.encoded)
 }
 
@@ -121,8 +124,17 @@ func (t *table[K, V, P]) settled(id K) decoded[P] {
 	return d
 }
 
-// flush also forgets all decoded records, if there are more than most.
-func (t *table[K, V, P]) flush(w kv.Writer, most int) {
+// decodedBound is how much a table keeps between runs of commands.
+type decodedBound struct{ records, bytes int }
+
+// decodedBytes is about the most memory that the decoded records can have. A page grows by doubling.
+func (t *table[K, V, P]) decodedBytes() int {
+	const overheadBytes = 700
+	return len(t.decoded) * (overheadBytes + 2*t.longest)
+}
+
+// flush also forgets all decoded records, if they are beyond a bound.
+func (t *table[K, V, P]) flush(w kv.Writer, most decodedBound) {
 	slices.Sort(t.changed) // The store finds a key's place faster from the one before.
 	for _, id := range t.changed {
 		d := t.settled(id)
@@ -134,14 +146,16 @@ func (t *table[K, V, P]) flush(w kv.Writer, most int) {
 		t.decoded[id] = decoded[P]{record: record, stored: record != nil, counted: d.counted}
 		if t.key, t.encoded = t.appendKey(t.key[:0], id), t.encoded[:0]; record != nil {
 			t.encoded = appendEncoded(t.encoded, record)
+			t.longest = max(t.longest, len(t.encoded))
 			w.Set(t.key, t.encoded)
 		} else {
 			w.Delete(t.key)
 		}
 		t.cached.write(t.key, t.encoded, record != nil)
 	}
-	if t.changed, t.last = t.changed[:0], (decoded[P]{}); len(t.decoded) > most {
+	if t.changed, t.last = t.changed[:0], (decoded[P]{}); len(t.decoded) > most.records || t.decodedBytes() > most.bytes {
 		clear(t.decoded)
+		t.longest = 0
 	}
 }
 
