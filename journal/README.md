@@ -42,6 +42,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 ## Metadata
 
 - [the engine](metadata-engine.md)
+- [one budget of memory](one-budget-of-memory.md)
 - [old and empty disks](coming-back.md)
 - [changing members](changing-members.md)
 - [their model](model-of-members.md)
@@ -87,6 +88,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [calls that take effect once](calls-that-take-effect-once.md)
 - [slow clients](slow-clients.md)
 - [admission](admission.md)
+- [what a request can cause](what-a-request-can-cause.md)
 - [surges](surges.md)
 - [clients that do not wait](clients-that-do-not-wait.md)
 - [the order of requests](order-of-requests.md)

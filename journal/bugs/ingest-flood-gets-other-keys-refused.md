@@ -10,8 +10,8 @@
 - Any number of requests were decoded at once, so each step of another key's append queued behind them.
 - A key was refused once it had more than an equal share of the shedder's limit. A limit that has just been imposed is far below what is under way, so a key with a seventh of that was refused too.
 
-**Fix.** A KiB of records counts as a write, and the shedder is asked before the body is read. Decoding holds one of `decoding_cores`, and gives it up every 10 ms. An equal share is one of all that is under way.
+**Fix.** A KiB of records counts as a write, and the shedder is asked before the body is read. Decoding holds one of `decoding_cores`, and gives it up every 10 ms. So does the decompression of any body. An equal share is one of all that is under way.
 
-**Tests.** `TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot`, `TestLongWorkGivesItsCoreUpByTheClock`.
+**Tests.** `TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot`, `TestLongWorkGivesItsCoreUpByTheClock`, `TestABodyIsDecodedOnACoreThatItGivesUpToWaitForItsClient`.
 
 **Cost.** One key decodes on at most 70 % of a gateway's cores.

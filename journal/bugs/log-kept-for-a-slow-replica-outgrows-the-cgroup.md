@@ -10,4 +10,4 @@
 
 **Test.** `TestTheLogThatAHostKeepsStaysWithinItsShares`. The outside test now peaks at 418 MiB.
 
-**Cost.** None without a limit. In 1 GiB, a rebuild ends only if less than about 110 MiB of log is written while its snapshots travel.
+**Cost.** None without a limit. In 1 GiB, a rebuild ends only if less than about 100 MiB of log is written while its snapshots travel.

@@ -28,7 +28,8 @@
 //   - A node keeps 128 MiB of log beyond its last checkpoint, and a leader up to 512 MiB for a replica that has been
 //     silent for less than 90 s: about 40 s at 150,000 appends a second. A replica that is further behind gets a
 //     snapshot. Its leader keeps the log after that snapshot in memory until the replica has caught up, within 2 GiB
-//     for all of a node's groups. If that is too little, the status says so.
+//     for all of a node's groups. If that is too little, the status says so. All of these shrink in a small cgroup
+//     (package budget), and logmemory.go bounds the log since the last checkpoint.
 //   - An election may need the vote of a slow disk, so its timeout doubles with each one that times out, until the
 //     group commits again. The wait for a silent leader does not grow.
 //   - A leader that is to leave its group hands over to a replica with a slow disk only if there is no other. That
