@@ -60,7 +60,8 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	meta.ServeKeySync(n.Mux, keys.Sync)
 	n.always(func(ctx context.Context) { n.Meta.SeekEndedKeys(ctx, keys.HearOfEnded) })
 	inspector := inspect.Inspector{Checker: n.checker(), Chunks: data, Unused: &inspect.UnusedSlabs{}}
-	repacker := repack.New(w.Runtime, n.Meta, session, data, repack.Memory{Rounds: w.Memory.Of(budget.RequestedRepacks)}, w.Logger)
+	half := w.Memory.Of(budget.RequestedRepacks) / 2
+	repacker := repack.New(w.Runtime, n.Meta, session, data, repack.Memory{Rounds: half, Windows: half}, w.Logger)
 	n.always(func(ctx context.Context) { repacker.RunRescues(ctx, w.Config.Name) })
 	searches := search.NewService(w.Runtime, service, w.Memory)
 	searches.Cooperate(w.Config.Name, n.Mux, n.Network, n.Meta.Roster)

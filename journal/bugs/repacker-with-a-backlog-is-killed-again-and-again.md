@@ -6,7 +6,7 @@
 
 **Cause.** Each shard that was due loaded up to 98,000 extents, and only then waited for one of eight rounds. The rounds were counted too, and not weighed.
 
-**Fix.** A shard takes the memory for the longest windows before it asks for any, and gives back what they did not need. A round takes memory by its bytes.
+**Fix.** A shard takes the memory for the longest windows before it asks for any, and gives back what they did not need. So does each rescue, merge and cleaning. A round takes memory by its bytes.
 
 **Test.** `TestARepackerThatReturnsToABacklogAsksForNoMoreWindowsThanFit`.
 

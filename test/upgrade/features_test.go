@@ -63,6 +63,8 @@ func (a *archive) tryWhatIsNew() {
 		try("POST", "/v1/files/tried/missing?rename=tried/rotated", "")
 		try("POST", "/v1/ingest/tried/_bulk?pipeline=mask", "{\"index\": {\"_id\": \"1\"}}\n{\"message\": \"bulk\"}\n")
 		try("POST", "/v1/ingest/tried", `{"message": "`+strings.Repeat(`\n`, 600_000)+`"}`)
+		try("POST", "/v1/appends", strings.Repeat("tried/pieces 1\n\nx", 600)) // Its layout is long, and so is read by a scan.
+		try("GET", "/v1/files/tried/pieces", "")
 		try("GET", "/v1/files/tried/?grep=line", "")
 		try("PUT", "/v1/buckets/indexed", `{"rules": [{"prefix": "", "index": true}]}`)
 		try("POST", "/v1/ingest/tried?key=long.log", strings.Repeat("a line that is worth an index\n", 10_000))

@@ -26,7 +26,7 @@ var (
 	Documents = gateway.share(32, 128)
 	// HeldAnswers wait for earlier ones on their connection.
 	HeldAnswers = gateway.share(8, 64)
-	// RequestedRepacks is the rounds of the repacks and rescues that a gateway makes itself.
+	// RequestedRepacks is the windows and the rounds of the repacks and rescues that a gateway makes itself.
 	RequestedRepacks = gateway.share(64, 1280)
 )
 

@@ -156,6 +156,6 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 func (r *Reader) Close() {
 	r.cancel()
 	r.version.close()
-	r.unpinning.close()
+	r.dropStandIns()
 	r.borrowed.Release()
 }

@@ -35,7 +35,7 @@ type unpinning struct {
 	copied  *stagedCopy
 }
 
-func (u *unpinning) close() {
+func (u *unpinning) dropStandIns() {
 	if u.renewed != nil {
 		u.renewed.close()
 	}
@@ -142,7 +142,7 @@ func (r *Reader) renewLayout(ctx context.Context) bool {
 		return false
 	}
 	r.version.cover.End()
-	r.unpinning.close()
+	r.dropStandIns()
 	r.renewed, r.nextPage, r.extents = v, v.pages(), nil
 	return true
 }

@@ -54,7 +54,7 @@ func (r *Reader) fetchAhead() error {
 			return err
 		}
 		if r.copied != nil {
-			parts = slices.DeleteFunc(parts, func(p chunks.Part) bool { return p.Extent.Chunk.Staged })
+			parts = slices.DeleteFunc(parts, func(p chunks.Part) bool { return p.Chunk.Staged })
 		}
 		wait := r.throttle(from, len(data))
 		r.windows = append(r.windows, window{buffer: buffer, borrowed: length == windowBytes, Future: task.Start(f.rt, func() ([]byte, error) {

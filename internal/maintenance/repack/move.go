@@ -60,6 +60,11 @@ func (move mover) from(slabs []uint64) mover {
 
 // moveOut moves extents of the first few of some ranges, and returns the ranges that are left.
 func (r *Repacker) moveOut(ctx context.Context, shard uint32, ranges []*catalog.FileQuery, most int, move mover) (left []*catalog.FileQuery, err error) {
+	room, err := r.roomForWindows(ctx, "moves", min(len(ranges), looksAtOnce)*catalog.MaxPage) // They need not wait behind a backlog of files.
+	if err != nil {
+		return nil, err
+	}
+	defer room.Release()
 	j, left := &job{}, ranges
 	for taken := 0; taken < min(most, len(ranges)) && len(j.swaps) < roundSwaps; taken += looksAtOnce {
 		cover := r.session.BeginRead(shard)
@@ -81,6 +86,7 @@ func (r *Repacker) moveOut(ctx context.Context, shard uint32, ranges []*catalog.
 			}
 		}
 	}
+	keepRoomFor(&room, 2*len(j.swaps)) // Each extent has a swap of its own.
 	if err = r.carryOut(ctx, shard, []*job{j}); j.starved() {
 		return nil, errStarved
 	}

@@ -46,7 +46,7 @@ type Repacker struct {
 	lostAt *lru.Cache[chunks.Place, time.Duration]
 }
 
-// Memory is how many bytes a Repacker has for its rounds, and for the windows that Run keeps ready for those.
+// Memory is how many bytes a Repacker has for its rounds, and for the windows that wait for those.
 type Memory struct{ Rounds, Windows int64 }
 
 // New returns a Repacker that writes under the session's leases.

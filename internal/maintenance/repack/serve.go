@@ -160,9 +160,7 @@ func (r *Repacker) serve(ctx context.Context, shard uint32, effort Effort) (resu
 
 // serveSome repacks and reports on as many files as memory allows, and returns the others.
 func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, effort Effort) (jobs []*job, others []uint64, err error) {
-	// Nobody knows how long a window is before it has been read, so the room is for the longest at first.
-	mostExtents := min(len(files)*catalog.MaxPage, heldExtents+looksAtOnce*catalog.MaxPage)
-	room, err := r.windows.Acquire(ctx, flow.NoKey, int64(mostExtents)*extentBytes)
+	room, err := r.roomForWindows(ctx, flow.NoKey, min(len(files)*catalog.MaxPage, heldExtents+looksAtOnce*catalog.MaxPage))
 	if err != nil {
 		return nil, nil, err
 	}
@@ -190,7 +188,7 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, 
 		}
 		jobs, files = append(jobs, loaded...), files[len(fileQueries):]
 	}
-	room.Shrink(int64(mostExtents-extents) * extentBytes)
+	keepRoomFor(&room, extents)
 	err = r.carryOut(ctx, shard, jobs)
 	for _, j := range jobs {
 		if !j.starved() { // It keeps its place in the queue, so that staging slabs are emptied one after another.
@@ -206,6 +204,15 @@ func (r *Repacker) serveSome(ctx context.Context, shard uint32, files []uint64, 
 	}
 	_, reviewErr := r.meta.DoEach(ctx, shard, commands)
 	return jobs, files, errors.Join(err, reviewErr)
+}
+
+// roomForWindows goes before a look. Nobody knows how long a window is until it has been read, so the room is for the longest at first.
+func (r *Repacker) roomForWindows(ctx context.Context, work flow.Key, mostExtents int) (flow.Claim, error) {
+	return r.windows.Acquire(ctx, work, min(int64(mostExtents)*extentBytes, r.memory.Windows))
+}
+
+func keepRoomFor(room *flow.Claim, extents int) {
+	room.Shrink(max(room.Held()-int64(extents)*extentBytes, 0))
 }
 
 func byID(file uint64) *catalog.Target { return &catalog.Target{Pointer: &catalog.Pointer{File: file}} }

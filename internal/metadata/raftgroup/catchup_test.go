@@ -89,3 +89,25 @@ func TestALeaderKeepsMoreLogForAFollowerThatIsAbsentButNotWithoutBound(t *testin
 		}
 	}
 }
+
+func TestASnapshotForAFollowerThatHasFallenSilentTakesNoTurn(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		follower := fallBehind(c)
+		leader := c.settle(c.without(follower)...)
+		var release func()
+		hasSnapshot := func() (has bool) {
+			c.on(leader, func(context.Context) { has, _ = leader.host.LogToKeep(theGroup) })
+			return has
+		}
+		c.on(leader, func(context.Context) { release = leader.host.TakeSendingTurns() })
+		c.network.Heal()
+		c.until("a snapshot to wait", hasSnapshot)
+		follower.process.Pause()
+		c.sleep(3 * time.Second)
+		c.on(leader, func(context.Context) { release() })
+		c.sleep(time.Second)
+		c.check(!hasSnapshot(), "it is being sent")
+		follower.process.Resume()
+		c.converge(c.nodes...)
+	})
+}

@@ -24,7 +24,7 @@ const (
 	resendPause = 500 * time.Millisecond
 )
 
-var errNotNeeded = errors.New("the sender's term is over, or the follower has caught up")
+var errNotNeeded = errors.New("the sender's term is over, or the follower has caught up or is silent")
 
 func (g *group) startSending(to uint64) {
 	if _, started := g.sendingTo[to]; started {
@@ -56,8 +56,10 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 		return err
 	}
 	defer turn.Release()
-	g.do(func() { g.sendingTo[to] = true })
-	if !h.awaitWriteBack(g, task.Forever) {
+	var answers bool
+	g.do(func() { g.sendingTo[to], answers = true, g.lead != nil && g.lead.heardLately(to) })
+	// The snapshots for a follower that has fallen silent meanwhile would each hold a turn until they time out.
+	if !answers || !h.awaitWriteBack(g, task.Forever) {
 		return errNotNeeded
 	}
 	defer h.obsolete.spare(g.id)()
@@ -88,6 +90,11 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 		s.send()
 	}
 	return s.err
+}
+
+func (l *leadership) heardLately(node uint64) bool {
+	f := l.followers[node]
+	return f != nil && l.now-f.heardTick < silentTicks
 }
 
 // sending is a snapshot on its way. Its page has so many bytes.
