@@ -10,15 +10,14 @@ import (
 type Reclaiming struct {
 	// AskedAt is zero if nobody has asked.
 	AskedAt time.Time `json:"asked_at,omitzero"`
-	// Done says that all slabs with bytes that were deleted by then have been given up. The stores
-	// delete those within ten minutes, or once they are back.
+	// Done says that each store has confirmed that it has no byte which was deleted by then.
 	Done bool `json:"done"`
-	// Slabs are still held, and MovingBytes in those live and have to be moved.
+	// Slabs may have such bytes and are still held, and MovingBytes in those live and have to be moved.
 	Slabs       int64 `json:"slabs"`
 	MovingBytes int64 `json:"moving_bytes"`
-	// Paused says that nothing will happen until [Client.ResumeRepacking].
+	// Paused says that no byte will move until [Client.ResumeRepacking].
 	Paused bool `json:"paused"`
-	// WaitsFor names anything else that holds some of the work up, such as "a repacker".
+	// WaitsFor names what keeps it from being done, such as "a repacker".
 	WaitsFor string `json:"waits_for,omitempty"`
 }
 

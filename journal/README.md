@@ -9,7 +9,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [a digest of the range](range-digest.md)
 - [how eagerly to merge](merging.md)
 - [small slabs](small-slabs.md)
-- [long slabs and deleted bytes](large-slabs.md)
+- [long slabs and deleted bytes](large-slabs.md), and [when a reclaim is done](confirmed-reclaims.md)
 - [followers](followers.md)
 - [later repacks](later-repacks.md)
 - [repacking a busy file once](repacking-once.md)

@@ -1977,3 +1977,12 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - `TestRenamesThatGiveWayToEachOtherDoNotBecomeLate` wanted a pause of seconds to keep a request young, which is how a later write was lost. `TestOfRenamesThatGiveWayToEachOtherOneNeedsARepeatAtMost` has the same script. One rename may get 503, and its one repeat must succeed.
 - `TestARefusalFreesNoTokenWhileADuplicateIsUnderWay` wanted an attempt to land after its duplicate's 404. It must now be refused, and a new one must land. The check of the token is unchanged.
 - `TestNoLineHasASecretAndNoneIsForged` plants its file under a name of the trail's form, as any other keeps the trail from starting.
+
+## Reclaims, zones and the scrub, from version 12
+
+- `TestReclaimingLeavesNoDeletedByteOnAnyDisk` and `TestAReclaimSaysWhyASlabCannotBeRead` expected `done` while a store with the bytes was down. They now expect that store to be named, and the first that no disk has a byte at `done`, not two minutes later.
+- `TestAStripeThatIsWiderThanTheHardDisksAllowIsReclaimed` expected no cause while the work went on. It now expects no wait for stores, and the bytes to be gone at `done`.
+- `TestAZoneIsAwayUntilMostOfItIsBack` had the rule of a quarter, which `TestOldLogsEndTheWaitForAZoneAsTheyDid` keeps.
+- `TestTheRoomIsWhatTheBestPlacementGives` replaces the test of `roomForCopies`, and knows the caps.
+- `TestAStoreThatRestartsGoesOnWithItsScrub` expected a position from ten minutes earlier. It now expects one within a minute, and that untold damage is found again.
+- The simulation's operator asked for five replicas also if one rack would then have three. That is now refused, so it first adds a meta node in a new rack, as the refusal advises.

@@ -42,11 +42,11 @@ Its new stripes do avoid shared hosts. Its old ones are not moved for that, as a
 ## A zone that is partly back
 
 The first store to return ended the wait. A minute later the others' copies were piled onto it, and after five the stripes were narrowed.
-The roster now marks the stores that are still down, and the zone stays away while they are more than two, and more than a quarter.
+The roster now marks the stores that are still down, and the zone stays away until most of its stores are up
+([at first](bugs/zone-stays-away-with-most-stores-back.md), while over two and over a quarter were down).
 
 - A rule without memory, such as "under half are up", cannot tell this from a zone that loses disks one by one.
 - Waiting for every store would leave a disk that died in the outage unrepaired until an operator acts. Two is what the fault model repairs by itself.
-- So a zone of three stores gains nothing, and one of four with two back still has its stripes narrowed, to 4+2, which takes no more room.
 
 ## What remains
 

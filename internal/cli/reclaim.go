@@ -16,8 +16,9 @@ func (a *app) reclaimCommand() *cobra.Command {
 		Use:   "reclaim",
 		Short: "Remove all deleted bytes from the disks now",
 		Long: `Rewrite every slab that still has bytes which were deleted, overwritten or have
-expired, and wait until that is done. The cluster does the same by itself within
-90 days. It goes on if you stop waiting. A trash and backups keep what they have.`,
+expired, and wait until each store has confirmed that they are gone. The cluster
+does the same by itself within 90 days. It goes on if you stop waiting. A trash
+and backups keep what they have.`,
 		Args: cobra.NoArgs,
 		RunE: a.connected(func(cmd *cobra.Command, c *client.Client, _ []string) error {
 			if err := c.Reclaim(cmd.Context()); err != nil {
@@ -51,7 +52,7 @@ func awaitReclaiming(cmd *cobra.Command, c *client.Client) (client.Reclaiming, e
 		progress, err := c.Reclaiming(cmd.Context())
 		if err != nil || progress.Done {
 			return progress, err
-		} else if progress.Paused {
+		} else if progress.Paused && progress.MovingBytes > 0 {
 			return progress, errors.New(`repacking is paused, so the deleted bytes go only after "quarry repack resume"`)
 		}
 		if progress.WaitsFor != "" && progress.WaitsFor != said {
@@ -73,13 +74,13 @@ func (a *app) printReclaiming(cmd *cobra.Command, progress client.Reclaiming) er
 		case progress.AskedAt.IsZero():
 			fmt.Fprintln(w, `Nobody has run "quarry reclaim".`)
 		case progress.Done:
-			fmt.Fprintf(w, "All that was deleted by %s is given up. The stores delete it within ten minutes, or once they are back.\n", asked)
+			fmt.Fprintf(w, "All that was deleted by %s is gone from the stores.\n", asked)
+		case progress.Slabs == 0:
+			fmt.Fprintf(w, "What was deleted by %s may still lie on the stores.\n", asked)
 		default:
 			fmt.Fprintf(w, "What was deleted by %s may still lie in %s, with %s to move.\n", asked, formatCount(progress.Slabs, "slab"), formatBytes(progress.MovingBytes))
 		}
-		if progress.Paused && !progress.Done {
-			fmt.Fprintln(w, `Repacking is paused: see "quarry repack resume".`)
-		} else if progress.WaitsFor != "" {
+		if progress.WaitsFor != "" {
 			fmt.Fprintf(w, "It waits for %s.\n", progress.WaitsFor)
 		}
 	})

@@ -62,6 +62,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 	n.collectors = metaMetrics{n, server, repairer}.all()
 	n.tellSyncTime(server.LogTime)
 	n.always(reclaim.Reclaimer{Runtime: w.Runtime, Meta: n.Meta, Stores: n.stores(), Logger: w.Logger, Local: server}.Run)
+	n.always(reclaim.Confirmer{Checker: n.checker(), Local: server}.Run)
 	n.reporters = append(n.reporters, func(report *inspect.Report) {
 		for _, g := range server.Groups() {
 			health := repairer.Health(g.Group)
@@ -71,7 +72,7 @@ func NewMeta(w World, d MetaDisk) (*Node, error) {
 				Follows: g.Leader != 0 && g.Leader != w.Config.ID, HeldByClocks: g.HeldByClocks, NoQuorum: g.NoQuorum, Stalled: g.Stalled, Outrun: g.Outrun, BacklogSeconds: g.Backlog.Seconds(),
 				Objection: g.Objection.Kind, ObjectingStore: g.Objection.Witness, Founded: g.Founded, Unconfirmed: g.RecoveryState != raftgroup.Confirmed,
 				Remainders: remainders(health), RebalancedRound: health.RebalancedRound, Estranged: g.Estranged, Panel: g.Panel,
-				ZoneBoundSlabs: health.ZoneBound, ZonesUnchecked: health.ZonesUnchecked,
+				ZoneBoundSlabs: health.ZoneBound, ZonesUnchecked: health.ZonesUnchecked, TooWideSlabs: health.TooWide, UnfitSlabs: health.Unfit,
 				LastTerm: g.End.GetTerm(), LastIndex: g.End.GetIndex(),
 			})
 		}

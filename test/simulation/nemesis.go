@@ -25,6 +25,8 @@ type nemesis struct {
 	triggers []*trigger
 	// lastStoreLoss is when a store was last lost for good.
 	lastStoreLoss time.Duration
+	// spared names the kinds of fault that a run does without.
+	spared []string
 }
 
 // fault inflicts something, and undoes it before it returns. It reports false
@@ -67,7 +69,7 @@ func newNemesis(c *cluster, end time.Duration) *nemesis {
 // run returns when all is healed. Each seed has only some kinds of fault, and
 // so has enough of those to reach what a little of everything would not.
 func (n *nemesis) run() {
-	share, kinds := oneOf(n.world, 0.1, 0.25, 0.5, 1), faults()
+	share, kinds := oneOf(n.world, 0.1, 0.25, 0.5, 1), slices.DeleteFunc(faults(), func(f fault) bool { return slices.Contains(n.spared, f.name) })
 	always := oneOf(n.world, kinds...)
 	kinds = append(slices.DeleteFunc(kinds, func(fault) bool { return !n.world.Chance(share) }), always)
 	atOnce := oneOf(n.world, 1, 2, 3)

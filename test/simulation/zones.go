@@ -28,12 +28,11 @@ const (
 // RunInZones is Run in three zones, which also fail whole. Every other seed begins without zones, and is given them amid the faults.
 func RunInZones(seed uint64, log io.Writer) Result {
 	return simulate(seed, log, func(c *cluster) error {
-		c.dealZones()
 		late := seed%2 == 0
-		for _, m := range c.machines {
-			if !late {
-				m.Zone, c.config.Founders[m.ID-1].Zone = m.zone, m.zone
-			}
+		if late {
+			c.dealZones()
+		} else {
+			c.foundInZones()
 		}
 		return direct(c, func(n *nemesis) []func() error {
 			given, struck := !late, false
@@ -55,6 +54,13 @@ func RunInZones(seed uint64, log io.Writer) Result {
 			}}
 		})
 	})
+}
+
+func (c *cluster) foundInZones() {
+	c.dealZones()
+	for _, m := range c.machines {
+		m.Zone, c.config.Founders[m.ID-1].Zone = m.zone, m.zone
+	}
 }
 
 // dealZones gives each zone three stores or more, so that none is gone for good with the two that may be lost.

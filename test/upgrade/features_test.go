@@ -83,6 +83,7 @@ func (a *archive) tryWhatIsNew() {
 		try("PUT", "/v1/files/tried/guest?import", `{"size": 1, "trash_as": "retained/guest", "trash_as_guest": true, `+dates+"}\nx")
 		try("PUT", "/v1/files/tried/link1?import", `{"size": 6, "after": 5, "replace": true, `+dates+"}\nx")
 		try("DELETE", "/v1/files/tried/link1", "")
+		try("PUT", "/v1/replicas?count=3", "")
 		try("POST", "/v1/reclaim", "")
 		try("GET", "/v1/reclaim", "")
 	}

@@ -20,3 +20,15 @@ const NamedClients = Hardening
 
 // Refills lets an admin put a file's lost bytes back, even into a retained one, if they match its chunks' records.
 const Refills = Hardening
+
+// ConfirmedReclaims has a reclaim wait for all that was deleted before it, and end only once each store has confirmed that those bytes are gone.
+const ConfirmedReclaims = Hardening
+
+// MostOfAZone ends the wait for a zone, or its loss, when most of its stores are up.
+const MostOfAZone = Hardening
+
+// JudgedChanges refuses a drain or a change of replicas if another has come since a gateway checked it.
+const JudgedChanges = Hardening
+
+// NamedRestripes has a shard's leader report the stripes that await a narrower code.
+const NamedRestripes = Hardening

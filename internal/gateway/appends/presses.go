@@ -16,9 +16,9 @@ import (
 // and no record is primed with it from pressLife on. Its copies go with their staging slabs, as deleted records do.
 const (
 	// A sample that is not complete after sampleLife is dropped: its owner writes too little to be worth a primer.
-	sampleLife = 10 * time.Second
+	sampleLife = pressLife / 2
 	// From pressLife less sampleLife on, the next sample is taken.
-	pressLife = 2 * sampleLife
+	pressLife = codec.PrimerLife
 
 	// A sample is complete with so many bytes, or records. It has only the beginning of a long one.
 	sampleBytes, sampleRecords, sampledRecordBytes = 80 << 10, 256, 4 << 10

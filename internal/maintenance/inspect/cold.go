@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -52,4 +53,21 @@ func (s *ColdStatus) add(shard *catalog.Summary) {
 	s.StripedBytes += shard.StripedBytes
 	// All striped codes have the same share of parity.
 	s.SavedBytes = placement.Copies*s.StripedBytes - entry.WidestCode.Share(s.StripedBytes)*int64(entry.WidestCode.Width())
+}
+
+// restripeProblems names what holds up the stripes that only a narrower code can make whole.
+func (o observation) restripeProblems(scans *GroupReport) []Problem {
+	if scans.TooWideSlabs == 0 {
+		return nil
+	}
+	what := fmt.Sprintf("%d slabs are stripes that are too wide for the stores that are left, and need a narrower code.", scans.TooWideSlabs)
+	switch {
+	case slices.ContainsFunc(o.summaries, func(a *catalog.Answer) bool { return a.GetSummary().GetRepackPaused() }):
+		return []Problem{{what, `They wait for "quarry repack resume".`, "Run that, or bring the stores back."}}
+	case !slices.ContainsFunc(o.roster.WithRole(config.Repacker), (*roster.Node).Serving):
+		return []Problem{{what, "They wait for a repacker.", "Start or add one, or bring the stores back."}}
+	case scans.UnfitSlabs > 0:
+		return []Problem{{what, "Some wait for room on the stores. Those without a fragment to spare come first.", "Add stores, free some space, or bring the stores back."}}
+	}
+	return []Problem{{what, "They are being repacked, those without a fragment to spare first.", "Stop no other store meanwhile."}}
 }

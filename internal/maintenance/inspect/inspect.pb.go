@@ -443,8 +443,11 @@ type GroupReport struct {
 	// Set by the leader, with three zones or more: the slabs that would be lost with one, and that it has yet to look at them all.
 	ZoneBoundSlabs int64 `protobuf:"varint,1320,opt,name=zone_bound_slabs,json=zoneBoundSlabs,proto3" json:"zone_bound_slabs,omitempty"`
 	ZonesUnchecked bool  `protobuf:"varint,1321,opt,name=zones_unchecked,json=zonesUnchecked,proto3" json:"zones_unchecked,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Set by the leader: the stripes that await a narrower code, and those of them that find no room. They need protocol.NamedRestripes.
+	TooWideSlabs  int64 `protobuf:"varint,1230,opt,name=too_wide_slabs,json=tooWideSlabs,proto3" json:"too_wide_slabs,omitempty"`
+	UnfitSlabs    int64 `protobuf:"varint,1231,opt,name=unfit_slabs,json=unfitSlabs,proto3" json:"unfit_slabs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GroupReport) Reset() {
@@ -680,6 +683,20 @@ func (x *GroupReport) GetZonesUnchecked() bool {
 	return false
 }
 
+func (x *GroupReport) GetTooWideSlabs() int64 {
+	if x != nil {
+		return x.TooWideSlabs
+	}
+	return 0
+}
+
+func (x *GroupReport) GetUnfitSlabs() int64 {
+	if x != nil {
+		return x.UnfitSlabs
+	}
+	return 0
+}
+
 // Remainder is what a shard still has on a draining store. It never grows.
 type Remainder struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -789,7 +806,7 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\aseconds\x18\x01 \x01(\x01R\aseconds\x12\x14\n" +
 	"\x05count\x18\x02 \x01(\x03R\x05count\x12%\n" +
 	"\x0ebounds_seconds\x18\x03 \x03(\x01R\rboundsSeconds\x12\x1a\n" +
-	"\brequests\x18\x04 \x03(\x04R\brequests\"\x8b\b\n" +
+	"\brequests\x18\x04 \x03(\x04R\brequests\"\xd4\b\n" +
 	"\vGroupReport\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x18\n" +
@@ -825,7 +842,10 @@ const file_internal_maintenance_inspect_inspect_proto_rawDesc = "" +
 	"\x10zone_bound_slabs\x18\xa8\n" +
 	" \x01(\x03R\x0ezoneBoundSlabs\x12(\n" +
 	"\x0fzones_unchecked\x18\xa9\n" +
-	" \x01(\bR\x0ezonesUnchecked\"l\n" +
+	" \x01(\bR\x0ezonesUnchecked\x12%\n" +
+	"\x0etoo_wide_slabs\x18\xce\t \x01(\x03R\ftooWideSlabs\x12 \n" +
+	"\vunfit_slabs\x18\xcf\t \x01(\x03R\n" +
+	"unfitSlabs\"l\n" +
 	"\tRemainder\x12\x14\n" +
 	"\x05store\x18\x01 \x01(\tR\x05store\x12\x1d\n" +
 	"\n" +

@@ -170,6 +170,8 @@ func (m *GroupReport) CloneVT() *GroupReport {
 	r.LastIndex = m.LastIndex
 	r.ZoneBoundSlabs = m.ZoneBoundSlabs
 	r.ZonesUnchecked = m.ZonesUnchecked
+	r.TooWideSlabs = m.TooWideSlabs
+	r.UnfitSlabs = m.UnfitSlabs
 	if rhs := m.Voters; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -545,6 +547,12 @@ func (this *GroupReport) EqualVT(that *GroupReport) bool {
 		return false
 	}
 	if this.LastIndex != that.LastIndex {
+		return false
+	}
+	if this.TooWideSlabs != that.TooWideSlabs {
+		return false
+	}
+	if this.UnfitSlabs != that.UnfitSlabs {
 		return false
 	}
 	if this.ZoneBoundSlabs != that.ZoneBoundSlabs {
@@ -1016,6 +1024,20 @@ func (m *GroupReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x52
 		i--
 		dAtA[i] = 0xc0
+	}
+	if m.UnfitSlabs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnfitSlabs))
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.TooWideSlabs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TooWideSlabs))
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LastIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastIndex))
@@ -1611,6 +1633,12 @@ func (m *GroupReport) SizeVT() (n int) {
 	}
 	if m.LastIndex != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastIndex))
+	}
+	if m.TooWideSlabs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.TooWideSlabs))
+	}
+	if m.UnfitSlabs != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnfitSlabs))
 	}
 	if m.ZoneBoundSlabs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZoneBoundSlabs))
@@ -3390,6 +3418,44 @@ func (m *GroupReport) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooWideSlabs", wireType)
+			}
+			m.TooWideSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TooWideSlabs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfitSlabs", wireType)
+			}
+			m.UnfitSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnfitSlabs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5360,6 +5426,44 @@ func (m *GroupReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LastIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TooWideSlabs", wireType)
+			}
+			m.TooWideSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.TooWideSlabs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfitSlabs", wireType)
+			}
+			m.UnfitSlabs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnfitSlabs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

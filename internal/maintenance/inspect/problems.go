@@ -186,6 +186,7 @@ func (o observation) slabScans() (sum *GroupReport, unsurveyed int64) {
 		sum.UnreadableSlabs += scan.UnreadableSlabs
 		sum.RackBoundSlabs += scan.RackBoundSlabs
 		sum.ZoneBoundSlabs += scan.ZoneBoundSlabs
+		sum.TooWideSlabs, sum.UnfitSlabs = sum.TooWideSlabs+scan.TooWideSlabs, sum.UnfitSlabs+scan.UnfitSlabs
 		sum.ZonesUnchecked = sum.ZonesUnchecked || scan.ZonesUnchecked
 		if group != roster.RootGroup && scan.ScannedEpoch != epoch {
 			unsurveyed++
@@ -227,6 +228,7 @@ func (o observation) slabProblems() (problems []Problem) {
 		}
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs have fewer than three good copies, or lack a fragment.", underReplicated), doing, advice})
 	}
+	problems = append(problems, o.restripeProblems(scans)...)
 	if rackBound > 0 {
 		problems = append(problems, Problem{fmt.Sprintf("%d slabs would be lost with one rack, as they date from a time of fewer racks.", rackBound),
 			"Their copies are being moved apart. Stripes that are too wide for the racks are repacked where they fit.",

@@ -93,6 +93,13 @@ func (t Checker) EachPageOfKeeping(ctx context.Context, shard uint32, visit func
 	})
 }
 
+// EachPageOfPending is EachPage for the slabs that await being closed, sealed or deleted.
+func (t Checker) EachPageOfPending(ctx context.Context, shard uint32, visit func([]*catalog.Slab) error) error {
+	return t.eachPage(ctx, shard, 0, visit, func(after uint64) *catalog.Query {
+		return &catalog.Query{Kind: &catalog.Query_PendingGc{PendingGc: &catalog.Page{After: after}}}
+	})
+}
+
 func (t Checker) eachPage(ctx context.Context, shard uint32, after uint64, visit func([]*catalog.Slab) error, page func(after uint64) *catalog.Query) error {
 	first, err := t.Meta.Ask(ctx, shard, page(after))
 	if err != nil {

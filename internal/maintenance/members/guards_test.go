@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/test/rig"
 )
@@ -56,5 +57,17 @@ func TestFiveReplicasAreRefusedIfOneZoneWouldHaveThree(t *testing.T) {
 		checkRefused(c, c.Operator().SetReplicas(context.Background(), 5), "add a meta node in a smaller zone")
 		setZones(c, "aabbc", "aabbcc")
 		c.Must(c.Operator().SetReplicas(context.Background(), 5))
+	})
+}
+
+// Either drain alone leaves three stores outside each zone.
+func TestTwoDrainsAtOnceAreJudgedTogether(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{Stores: 6, Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
+		setZones(c, "abc", "aabbcc")
+		errs := make([]error, 2)
+		task.Each(c.Runtime, 2, 2, func(i int) { errs[i] = c.Operator().Drain(context.Background(), []string{"store-3", "store-5"}[i]) })
+		c.Check(slices.Contains(errs, nil), "both were refused: %v", errs)
+		checkRefused(c, errors.Join(errs...), "Writes would stop with the zone a")
 	})
 }

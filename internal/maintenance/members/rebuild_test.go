@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/test/rig"
@@ -44,8 +46,25 @@ func TestALostZonesStripesAreRebuiltWhereverTheyFit(t *testing.T) {
 	rig.Play(t, nineInThreeZones, func(c *rig.Cluster) {
 		setZones(c, "abc", "aaabbbccc")
 		check := fillCold(c, 2)
-		c.Disks["store-1"].CapacityBytes, c.Disks["store-1"].OthersBytes = 1000<<20, 850<<20
+		waitsFor := func(cause string) {
+			c.Until("the status to name "+cause, 2*time.Minute, func() bool {
+				return slices.ContainsFunc(c.Inspector.Status(context.Background()).Problems, func(p inspect.Problem) bool { return strings.Contains(p.Doing, "wait for "+cause) })
+			})
+			c.Check(!hasSpares(c, "default/0"), "it has not waited for %s", cause)
+		}
+		for i := range 6 { // Each has room for a write, and none for a quarter of a file.
+			disk := c.Disks[fmt.Sprint("store-", i+1)]
+			disk.CapacityBytes = (disk.UsedBytes() + 300<<10) * 8 / 7
+		}
 		loseZone(c, "c")
+		waitsFor("room")
+		c.Must(c.Repacker.Pause(context.Background()))
+		for i := range 6 {
+			disk := c.Disks[fmt.Sprint("store-", i+1)]
+			disk.CapacityBytes, disk.OthersBytes = 1000<<20, 850<<20
+		}
+		waitsFor(`"quarry repack resume"`)
+		c.Must(c.Repacker.Resume(context.Background()))
 		c.Until("the rebuild", 2*time.Minute, func() bool { return hasSpares(c, "default/0") && hasSpares(c, "default/1") })
 		c.CutPower("store-1")
 		check()

@@ -204,14 +204,14 @@ func (m *archiveModel) evacuateAndMerge() {
 func (m *archiveModel) clean() {
 	budget, overdue := deadBudget{heldBytes: m.held}, []*smallSlab(nil)
 	for _, s := range inOrder(m.partlyDead) {
-		if isOverdue(s.Hold, 0, m.now) {
+		if isOverdue(s.Hold, m.now) {
 			overdue = append(overdue, &s.smallSlab)
 		} else {
-			budget.add(s.Hold, m.now)
+			budget.add(s.Hold, false, m.now)
 		}
 	}
 	for _, holds := range slices.Concat(refillings(overdue, m.now), refillings(budget.excess(), m.now)) {
-		m.relocate(holds)
+		m.relocate(holdsOf(holds))
 	}
 }
 

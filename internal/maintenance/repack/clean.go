@@ -8,10 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
+	"fernhill.example/quarry/internal/storage/placement"
 )
 
 // A shard has its slabs emptied once they are half dead. Cleaning empties others, as in a log-structured file system:
@@ -75,23 +77,24 @@ func (c *cleaner) cleanShard(ctx context.Context, shard uint32, s *cleanedShard)
 	var overdue []*smallSlab
 	var reading time.Duration
 	var waits bool
-	for page := (&catalog.Page{}); answer == nil || answer.More; page = (&catalog.Page{After: answer.LastId}) {
+	for answer == nil || answer.More {
 		began, summary := c.rt.Elapsed(), answer.GetSummary()
 		var err error
-		if answer, err = c.meta.Ask(ctx, shard, partlyDeadQuery(page)); err != nil || answer.GetSummary().GetRepackPaused() {
+		if answer, err = c.meta.Ask(ctx, shard, catalog.PartlyDeadQuery(answer.GetLastId())); err != nil || answer.GetSummary().GetRepackPaused() {
 			return errors.Join(failure, err)
 		}
 		reading += c.rt.Elapsed() - began
 		waits = waits || summary != nil && summary.ReclaimBefore != answer.Summary.ReclaimBefore
 		for _, hold := range answer.Holds {
-			switch {
+			// A slab without a live byte may get new ones while it is open, so only its release ends the wait.
+			asked := answer.Summary.ReclaimBefore != 0 && answer.Summary.Reclaims(hold)
+			due := asked || isOverdue(hold, answer.Now)
+			switch waits = waits || asked || due && lives(hold); {
 			case hold.Staged || !lives(hold):
-			case !isOverdue(hold, answer.Summary.ReclaimBefore, answer.Now):
-				budget.add(hold, answer.Now)
-			case time.Duration(answer.Now-hold.MadeAt) < leftAfter:
-				waits = true
-			default:
-				overdue, waits = append(overdue, &smallSlab{Hold: hold}), true
+			case !due:
+				budget.add(hold, answer.Pins(hold), answer.Now)
+			case time.Duration(answer.Now-hold.MadeAt) >= leftAfter:
+				overdue = append(overdue, &smallSlab{Hold: hold, pinned: answer.Pins(hold)})
 			}
 		}
 		if budget.heldBytes += answer.HeldBytes; len(overdue) >= rememberedSlabs || !answer.More {
@@ -100,7 +103,7 @@ func (c *cleaner) cleanShard(ctx context.Context, shard uint32, s *cleanedShard)
 	}
 	excess := budget.excess()
 	if c.forHardDisks() {
-		movable := slices.DeleteFunc(slices.Clone(excess), func(slab *smallSlab) bool { return !c.keepsWidth(slab.Code) })
+		movable := slices.DeleteFunc(slices.Clone(excess), func(slab *smallSlab) bool { return lacksStoresFor(c.meta.Roster(), slab.Code) })
 		failure = errors.Join(failure, c.empty(ctx, shard, movable, answer.Now))
 	}
 	pause := min(passPauseFactor*reading, routinePause)
@@ -110,7 +113,7 @@ func (c *cleaner) cleanShard(ctx context.Context, shard uint32, s *cleanedShard)
 	if errors.Is(failure, chunks.ErrLost) {
 		pause = max(pause, lostPause)
 	}
-	if budget.quiet && len(excess) == 0 {
+	if budget.quiet && !budget.anyPinned && len(excess) == 0 {
 		s.garbageBytes.Store(answer.Summary.GarbageBytes)
 	}
 	s.routineAt.Store(int64(c.rt.Elapsed() + routinePause))
@@ -120,35 +123,56 @@ func (c *cleaner) cleanShard(ctx context.Context, shard uint32, s *cleanedShard)
 	return failure
 }
 
-func partlyDeadQuery(page *catalog.Page) *catalog.Query {
-	return &catalog.Query{Kind: &catalog.Query_PartlyDeadHolds{PartlyDeadHolds: page}}
-}
-
-// isOverdue spares a slab that the next day will empty, unless an operator waits.
-func isOverdue(h *catalog.Hold, reclaimBefore, now int64) bool {
+// isOverdue spares a slab that the next day will empty.
+func isOverdue(h *catalog.Hold, now int64) bool {
 	patience := deadPatience
 	if endsWithin(h, now, shortestBulkLife) {
 		patience += shortestBulkLife
 	}
-	return h.DeadBy(now-int64(patience)) || reclaimBefore != 0 && h.DeadBy(reclaimBefore)
+	return h.DeadBy(now - int64(patience))
 }
 
+// empty writes a narrower code if full disks leave no other. Copies take twice the room, so rather than that it uses those disks' emergency space.
 func (c *cleaner) empty(ctx context.Context, shard uint32, slabs []*smallSlab, now int64) (failure error) {
-	for _, holds := range refillings(slabs, now) {
-		if c.mayMoveInBulk(c.name, shard, holds[0].Code) {
-			failure = cmp.Or(c.relocate(ctx, shard, relocation{holds, true}), failure)
+	for _, set := range refillings(slabs, now) {
+		nodes, code := c.meta.Roster(), set[0].Code
+		if !c.mayMoveInBulk(c.name, shard, code) {
+			continue
+		}
+		narrowest := min(code, placement.RepackCode(nodes))
+		if !narrowest.Striped() && min(code, placement.ServingCode(nodes)).Striped() {
+			for _, slab := range set {
+				if !slab.pinned && c.mayMoveInBulk(c.name, shard, code) {
+					failure = cmp.Or(c.emptyOnFullDisks(ctx, shard, slab.Hold), failure)
+				}
+			}
+			set = slices.DeleteFunc(set, func(slab *smallSlab) bool { return !slab.pinned })
+		}
+		if len(set) > 0 {
+			failure = cmp.Or(c.relocate(ctx, shard, relocation{holdsOf(set), true, narrowest}), failure)
 		}
 	}
 	return failure
 }
 
+// emptyOnFullDisks takes one slab at a time, as the emergency space holds little more.
+func (c *cleaner) emptyOnFullDisks(ctx context.Context, shard uint32, hold *catalog.Hold) error {
+	c.keepPace(ctx, []*catalog.Hold{hold})
+	turn, err := c.reserves.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return err
+	}
+	defer turn.Release()
+	return c.emptySlab(ctx, wastefulSlab{hold, shard})
+}
+
 // refillings divides slabs that must be emptied into the sets that will share a new one.
-func refillings(slabs []*smallSlab, now int64) (all [][]*catalog.Hold) {
+func refillings(slabs []*smallSlab, now int64) (all [][]*smallSlab) {
 	for _, group := range alike(slabs, now) {
 		sets, rest := fillings(group)
 		for _, set := range append(sets, rest) {
 			if len(set) > 0 {
-				all = append(all, holdsOf(set))
+				all = append(all, set)
 			}
 		}
 	}
@@ -166,7 +190,9 @@ func holdsOf(slabs []*smallSlab) []*catalog.Hold {
 // deadBudget adds up a shard's dead bytes, and keeps the slabs that are most worth emptying.
 type deadBudget struct {
 	// quiet is set if nobody writes to the shard, so that its young slabs have settled too.
-	quiet                bool
+	quiet bool
+	// anyPinned is set if a slab was passed over until its reader has finished.
+	anyPinned            bool
 	heldBytes, deadBytes int64
 	candidates           []candidate
 }
@@ -177,7 +203,7 @@ type candidate struct {
 	gain float64
 }
 
-func (b *deadBudget) add(h *catalog.Hold, now int64) {
+func (b *deadBudget) add(h *catalog.Hold, pinned bool, now int64) {
 	if h.Sparse { // The shard has seen to it.
 		return
 	}
@@ -185,6 +211,10 @@ func (b *deadBudget) add(h *catalog.Hold, now int64) {
 	dead := float64(h.DeadBytes()) / float64(max(h.WrittenBytes, 1))
 	age := time.Duration(now - h.MadeAt)
 	if dead <= wantedDead || endsWithin(h, now, shortestBulkLife) || age < leftAfter || !b.quiet && age < settlingPause {
+		return
+	}
+	if pinned {
+		b.anyPinned = true
 		return
 	}
 	left := min(time.Duration(endOf(h, now)-now), deadPatience)

@@ -27,7 +27,7 @@
 // is reserved, and one repacker empties the slabs that are an eighth dead, one at a time. It finds their files by the
 // back-references, and begins with the slab in which least lives, so that it can finish what an earlier repacker
 // began. The repackers take turns of two minutes at this, so one that cannot reach a store or a shard holds it up
-// only for its turn.
+// only for its turn. Slabs that a reader pins are passed over, also by merges and the budget below.
 //
 // A shard's repacker also cleans (repack/clean.go). Each hold records when it first lost a byte, and its slab is
 // emptied 60 days later, or when the operator asks. On hard disks, once 13 % of a shard's slabs is dead, it empties
@@ -64,6 +64,7 @@
 //     differ by at most an eighth of what is left. That guess deletes nothing.
 //   - A chunk that lives whole is copied as it is stored, with its indexes, after a check of its MACs.
 //   - Long slabs are neither made nor cleaned while a zone is away, the cluster is full, repacks are over 15 s late,
-//     or stripes would come out narrower. A stripe that is wider than the hard disks allow is rewritten only for its
-//     deleted bytes, and then gets their code.
+//     or stores that are down would make stripes narrower. A stripe that is wider than the hard disks allow, or than
+//     those with room, is rewritten only for its deleted bytes. It then gets their code, or rather than become copies,
+//     the full disks' emergency space.
 package repack

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -63,6 +64,7 @@ type wastefulSlab struct {
 // emptySlabs works until no slab is worth emptying, or the cluster has had room for a while.
 func (r *Repacker) emptySlabs(ctx context.Context, name string) {
 	stuck := map[uint64]bool{}
+	var emptied []wastefulSlab
 	for left := slabsAtATime; ctx.Err() == nil; {
 		began := r.rt.Elapsed()
 		slabs := r.survey(ctx, stuck)
@@ -70,16 +72,23 @@ func (r *Repacker) emptySlabs(ctx context.Context, name string) {
 			task.Sleep(ctx, r.rt, idlePause+4*(r.rt.Elapsed()-began)) // A survey reads all holds.
 			return
 		}
+		task.Sleep(ctx, r.rt, r.session.PinDelay()) // The downloads that are under way must show.
 		for _, slab := range slabs {
+			emptied = r.awaitReleases(ctx, name, emptied, slab)
 			if left--; placement.Full(r.meta.Roster()) {
 				left = slabsAtATime
 			}
 			if left <= 0 || !r.leadsFreeing(name) {
 				return
 			}
-			if err := r.emptySlab(ctx, slab); errors.Is(err, errStuck) {
+			if !r.mayFree(ctx, slab) {
+				continue
+			}
+			if err := r.emptySlab(ctx, slab); err == nil {
+				emptied = append(emptied, slab)
+			} else if errors.Is(err, errStuck) {
 				stuck[slab.Slab] = true
-			} else if err != nil {
+			} else {
 				r.pauseAfter(ctx, slab.shard, idlePause, err)
 				break // Going on to the next would leave two slabs half emptied.
 			}
@@ -87,7 +96,35 @@ func (r *Repacker) emptySlabs(ctx context.Context, name string) {
 	}
 }
 
-// survey returns the wasteful slabs in which least lives, from all shards that answer.
+// awaitReleases waits, while the cluster is full, until few of the emptied slabs are left, and returns those. A download that
+// begins meanwhile shows only when its lease is renewed. By then its slabs must not have used up the room in which others could be emptied.
+func (r *Repacker) awaitReleases(ctx context.Context, name string, emptied []wastefulSlab, next wastefulSlab) []wastefulSlab {
+	for {
+		nodes, moved := r.meta.Roster(), next.LiveBytes-next.SavedBytes
+		for _, slab := range emptied {
+			moved += slab.LiveBytes - slab.SavedBytes
+		}
+		most := placement.ShortestSlabLimit(nodes) / 2 * int64(max(nodes.Count(config.Store)/placement.Copies, 1))
+		if !placement.Full(nodes) || !r.leadsFreeing(name) {
+			return nil
+		} else if len(emptied) == 0 || moved <= most {
+			return emptied
+		}
+		if !r.mayFree(ctx, emptied[0]) {
+			emptied = emptied[1:]
+		} else if !task.Sleep(ctx, r.rt, idlePause/4) {
+			return nil
+		}
+	}
+}
+
+// mayFree reports whether a slab is known to be held, and pinned by no reader.
+func (r *Repacker) mayFree(ctx context.Context, slab wastefulSlab) bool {
+	answer, _ := r.meta.Ask(ctx, slab.shard, &catalog.Query{Kind: &catalog.Query_Holds{Holds: &catalog.SlabIDs{Ids: []uint64{slab.Slab}}}})
+	return len(answer.GetHolds()) > 0 && !answer.Pins(slab.Hold)
+}
+
+// survey returns the wasteful slabs in which least lives, from all shards that answer. It leaves out those that a reader pins.
 func (r *Repacker) survey(ctx context.Context, passedOver map[uint64]bool) []wastefulSlab {
 	smallest := func(slabs []wastefulSlab) []wastefulSlab {
 		slices.SortStableFunc(slabs, func(a, b wastefulSlab) int {
@@ -105,7 +142,7 @@ func (r *Repacker) survey(ctx context.Context, passedOver map[uint64]bool) []was
 			}
 			for _, hold := range answer.Holds {
 				// Copies take twice the room of stripes.
-				if gains := striping || !hold.Code.Striped() || 2*hold.DeadBytes() > hold.WrittenBytes; gains && !passedOver[hold.Slab] {
+				if gains := striping || !hold.Code.Striped() || 2*hold.DeadBytes() > hold.WrittenBytes; gains && !passedOver[hold.Slab] && !answer.Pins(hold) {
 					found[i] = append(found[i], wastefulSlab{hold, shard})
 				}
 			}

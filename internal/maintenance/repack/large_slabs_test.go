@@ -7,6 +7,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,16 +67,8 @@ func (a *archive) verify() int64 {
 // onADisk reports whether any file of any store has some bytes.
 func (a *archive) onADisk(wanted []byte) bool {
 	for _, store := range slices.Sorted(maps.Keys(a.Disks)) {
-		dir := a.Disks[store].Mount(a.Processes["gateway-1"])
-		for _, name := range a.Disks[store].Names() {
-			info, statErr := dir.Stat(name)
-			if file, err := dir.Open(name); err == nil && statErr == nil {
-				content := make([]byte, info.SizeBytes)
-				_, _ = file.ReadAt(content, 0)
-				if a.Must(file.Close()); bytes.Contains(content, wanted) {
-					return true
-				}
-			}
+		if disk := a.Disks[store]; slices.ContainsFunc(disk.Names(), func(name string) bool { return bytes.Contains(disk.Content(name), wanted) }) {
+			return true
 		}
 	}
 	return false
@@ -226,15 +219,9 @@ func TestReclaimingLeavesNoDeletedByteOnAnyDisk(t *testing.T) {
 		}
 		c.Processes["store-4"].Kill()
 		c.Start("repacker-1")
-		c.Until("the end", 3*time.Minute, func() bool {
-			progress, err := c.Repacker.Reclaiming(ctx)
-			return err == nil && progress.Done
-		})
+		a.awaitCause("stores that are down, and may have the bytes until they are back or removed: store-4", secrets[0])
 		c.Start("store-4")
-		c.Sleep(2 * time.Minute)
-		for i, secret := range secrets {
-			c.Check(!a.onADisk(secret), "secret %d is still on a disk", i)
-		}
+		a.awaitReclaim(2*time.Minute, secrets...)
 		a.verify()
 
 		a.remove("default/5")
@@ -287,10 +274,9 @@ func TestAStripeThatIsWiderThanTheHardDisksAllowIsReclaimed(t *testing.T) {
 		c.Must(c.Repacker.Reclaim(ctx))
 		c.Until("the end", 2*time.Minute, func() bool {
 			progress, err := c.Repacker.Reclaiming(ctx)
-			c.Check(progress.WaitsFor == "", "it waits for %s", progress.WaitsFor)
+			c.Check(!strings.Contains(progress.WaitsFor, "enough stores"), "it waits for %s", progress.WaitsFor)
 			return err == nil && progress.Done
 		})
-		c.Sleep(time.Minute)
 		c.Check(!a.onADisk(secret) && c.Extents("default/1")[0].Chunk.Code.Striped(), "the secret is still on a disk, or the file is %v", c.Extents("default/1"))
 		a.verify()
 	})

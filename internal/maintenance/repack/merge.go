@@ -55,6 +55,8 @@ type smallSlab struct {
 	foundAt time.Duration
 	// tries counts its merges. One that cannot be emptied must not have others rewritten again and again.
 	tries int
+	// pinned is set while a long read keeps it.
+	pinned bool
 }
 
 func (r *relocator) newMerger(name string) *merger {
@@ -100,7 +102,11 @@ func (m *merger) mergeShard(ctx context.Context, shard uint32, s *smallSlabs) er
 }
 
 func (m *merger) merge(ctx context.Context, shard uint32, merge plannedMerge) error {
-	err := m.relocate(ctx, shard, relocation{holdsOf(merge.slabs), merge.bulk})
+	what := relocation{holds: holdsOf(merge.slabs), bulk: merge.bulk}
+	if merge.bulk {
+		what.narrowest = what.holds[0].Code
+	}
+	err := m.relocate(ctx, shard, what)
 	unread, _ := errors.AsType[*chunks.ReadError](err)
 	for _, slab := range merge.slabs {
 		if err == nil || unread != nil && slices.Contains(unread.Slabs, slab.Slab) {
@@ -130,7 +136,7 @@ func (m *merger) findSmall(ctx context.Context, shard uint32, s *smallSlabs) (sh
 		}
 		for _, hold := range answer.Holds {
 			if s.known[hold.Slab] == nil && worthMerging(hold, answer.Now) {
-				s.known[hold.Slab] = &smallSlab{Hold: hold, foundAt: now}
+				s.known[hold.Slab] = &smallSlab{Hold: hold, foundAt: now, pinned: answer.Pins(hold)}
 				s.watchEnd.Store(int64(now + watchLength))
 			}
 		}
@@ -157,8 +163,10 @@ func (m *merger) forgetEmptied(ctx context.Context, shard uint32, s *smallSlabs)
 			holds[hold.GetSlab()] = hold
 		}
 		for _, id := range ids {
-			if s.known[id].Hold = holds[id]; !lives(holds[id]) {
+			if s.known[id].Hold, s.known[id].pinned = holds[id], answer.Pins(holds[id]); !lives(holds[id]) {
 				delete(s.known, id)
+			} else if s.known[id].pinned {
+				s.watchEnd.Store(int64(m.rt.Elapsed() + watchLength))
 			}
 		}
 	}

@@ -158,7 +158,7 @@ type plannedMerge struct {
 // of returns the sets of slabs that are to become one each.
 func (p mergePlan) of(known []*smallSlab) (merges []plannedMerge) {
 	known = slices.DeleteFunc(known, func(slab *smallSlab) bool {
-		return slab.tries >= mostPasses || slab.Sparse || !worthMerging(slab.Hold, p.shardTime)
+		return slab.tries >= mostPasses || slab.Sparse || slab.pinned || !worthMerging(slab.Hold, p.shardTime)
 	})
 	for _, group := range alike(known, p.shardTime) {
 		taken := map[*smallSlab]bool{}

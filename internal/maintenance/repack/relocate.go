@@ -34,6 +34,8 @@ type relocation struct {
 	holds []*catalog.Hold
 	// bulk is set if it may be of hundreds of megabytes.
 	bulk bool
+	// narrowest is the code below which it leaves an extent where it is, should a store fill or fail meanwhile.
+	narrowest entry.Code
 }
 
 type relocator struct {
@@ -65,7 +67,7 @@ func (r *relocator) mayMoveInBulk(name string, shard uint32, code entry.Code) bo
 	return rank(nodes, name, shard) == 0 && r.hasLeisure(shard) && bulkWaitsFor(nodes, code) == ""
 }
 
-// keepsWidth is asked before a relocation that no promise calls for. A stripe may be wider than the hard disks allow.
+// keepsWidth is asked before a merge, which no promise calls for. A stripe may be wider than the hard disks allow.
 func (r *relocator) keepsWidth(code entry.Code) bool {
 	return placement.RepackCode(r.meta.Roster()) >= code
 }
@@ -77,14 +79,25 @@ func bulkWaitsFor(nodes *roster.Roster, code entry.Code) string {
 		return "the zone that is away"
 	case placement.Full(nodes):
 		return "room on the stores"
-	case placement.RepackCode(nodes) < min(code, placement.LastingColdCode(nodes)):
+	case lacksStoresFor(nodes, min(code, placement.LastingColdCode(nodes))):
 		return "enough stores to write stripes as wide as before"
 	case placement.AllEmptiedAt(nodes) != 0:
 		return "a store that has not started on an empty folder or an old copy"
-	case !slices.ContainsFunc(nodes.WithRole(config.Repacker), (*roster.Node).Serving):
+	}
+	return repacksWaitFor(nodes)
+}
+
+func repacksWaitFor(nodes *roster.Roster) string {
+	if !slices.ContainsFunc(nodes.WithRole(config.Repacker), (*roster.Node).Serving) {
 		return "a repacker"
 	}
 	return ""
+}
+
+// lacksStoresFor reports whether a code awaits stores that are down or marked. Full ones are not waited for, as only rewriting frees them.
+func lacksStoresFor(nodes *roster.Roster, code entry.Code) bool {
+	repacked := placement.RepackCode(nodes)
+	return repacked < code && (placement.ServingCode(nodes) < code || repacked < placement.ColdCode(nodes))
 }
 
 // shortLength is shortCopy, or less on a slow link. That would otherwise merge its own output for ever.
@@ -121,15 +134,16 @@ func (r *relocator) relocate(ctx context.Context, shard uint32, what relocation)
 		}
 	}
 	if what.bulk && len(residents) > 0 {
-		task.Sleep(ctx, r.rt, r.pace.Reserve(r.rt.Elapsed(), r.costOf(what.holds)))
+		r.keepPace(ctx, what.holds)
 	}
 	for _, run := range partedByEnds(joined(residents), (*catalog.BackRef).GetEndsAt, r.rt.Now().UnixNano()) {
-		failure = errors.Join(failure, r.moveTogether(ctx, shard, run, ids, what.bulk))
+		failure = errors.Join(failure, r.moveTogether(ctx, shard, run, ids, what))
 	}
 	return failure
 }
 
-func (r *relocator) costOf(holds []*catalog.Hold) time.Duration {
+// keepPace waits until some slabs may be moved in bulk.
+func (r *relocator) keepPace(ctx context.Context, holds []*catalog.Hold) {
 	var bytes int64
 	for _, hold := range holds {
 		bytes += hold.LiveLength() * int64(hold.Code.Width())
@@ -138,7 +152,8 @@ func (r *relocator) costOf(holds []*catalog.Hold) time.Duration {
 	if placement.OnHardDisks(nodes) {
 		perStore = bulkBytesPerHardDisk
 	}
-	return flow.Cost(bytes, perStore*float64(len(placement.BulkStores(nodes)))/float64(max(nodes.Count(config.Repacker), 1)))
+	cost := flow.Cost(bytes, perStore*float64(len(placement.BulkStores(nodes)))/float64(max(nodes.Count(config.Repacker), 1)))
+	task.Sleep(ctx, r.rt, r.pace.Reserve(r.rt.Elapsed(), cost))
 }
 
 // joined makes one range of those of a file that touch, and sorts them by their ends. Files that end together stay in the order of their making.
@@ -158,15 +173,18 @@ func joined(residents []*catalog.BackRef) (ranges []*catalog.BackRef) {
 }
 
 // moveTogether moves what some ranges have in some slabs into a slab of its own. An unreadable chunk holds up no other.
-func (r *relocator) moveTogether(ctx context.Context, shard uint32, residents []*catalog.BackRef, slabs []uint64, bulk bool) (failure error) {
+func (r *relocator) moveTogether(ctx context.Context, shard uint32, residents []*catalog.BackRef, slabs []uint64, what relocation) (failure error) {
 	var swaps []*swap
 	byCode, began := map[entry.Code]*chunks.SlabWriter{}, r.rt.Elapsed()
 	move := mover(func(answer *catalog.Answer, x *entry.Extent) *swap {
 		s := r.newMove(answer, x, Tiered)
+		if s.code < what.narrowest {
+			return nil
+		}
 		if byCode[s.code] == nil {
 			byCode[s.code] = r.chunks.NewPackWriter(s.code, shard)
 		}
-		s.slabWriter, s.verbatim, s.bulk = byCode[s.code], s.mayBeVerbatim(r.chunks.LongestChunk()), bulk
+		s.slabWriter, s.verbatim, s.bulk = byCode[s.code], s.mayBeVerbatim(r.chunks.LongestChunk()), what.bulk
 		swaps = append(swaps, s)
 		return s
 	}).from(slabs)
@@ -182,7 +200,7 @@ func (r *relocator) moveTogether(ctx context.Context, shard uint32, residents []
 	for _, code := range slices.Sorted(maps.Keys(byCode)) {
 		byCode[code].Close()
 	}
-	if bulk && failure == nil {
+	if what.bulk && failure == nil {
 		r.noteReach(swaps, r.rt.Elapsed()-began)
 	}
 	return failure

@@ -31,7 +31,15 @@ func TestAReclaimSaysWhyASlabCannotBeRead(t *testing.T) {
 					c.Sleep(15 * time.Second) // The panels move on.
 				}
 			},
-			mend: func(c *rig.Cluster, slab *catalog.Slab) { c.Start(slab.Copies[0].Store) },
+			mend: func(c *rig.Cluster, slab *catalog.Slab) {
+				c.Start(slab.Copies[0].Store)
+				c.Until("the move", 15*time.Minute, func() bool {
+					progress, err := c.Repacker.Reclaiming(context.Background())
+					return err == nil && progress.Slabs == 0 && strings.Contains(progress.WaitsFor, slab.Copies[1].Store)
+				})
+				c.Start(slab.Copies[1].Store)
+				c.Start(slab.Copies[2].Store)
+			},
 		},
 	} {
 		t.Run(cause, func(t *testing.T) {

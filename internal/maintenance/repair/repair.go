@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/maintenance/inventory"
 	"fernhill.example/quarry/internal/metadata/meta"
@@ -77,6 +78,9 @@ func (r *Repairer) Health(shard uint32) Health {
 	health := r.health[shard]
 	if health.recounts != r.recounts {
 		health.Remainders = nil
+	}
+	if !r.Meta.Roster().Allows(protocol.NamedRestripes) {
+		health.TooWide, health.Unfit = 0, 0
 	}
 	return health
 }

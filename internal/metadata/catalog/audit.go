@@ -11,10 +11,7 @@ func (t *holdTable) byIDs(ids []uint64) *Answer {
 	a, leases := &Answer{}, t.leases.all()
 	for _, id := range ids {
 		if hold := t.get(id); hold != nil {
-			a.Holds = append(a.Holds, hold)
-			if slices.ContainsFunc(leases, func(l *Lease) bool { return l.pinned(id) }) {
-				a.Pinned = append(a.Pinned, id)
-			}
+			t.describe(a, hold, leases)
 		}
 	}
 	return a

@@ -427,6 +427,8 @@ type Command struct {
 	//	*Command_PauseRepack
 	//	*Command_SwitchRepack
 	//	*Command_Reclaim
+	//	*Command_BeginReclaim
+	//	*Command_ReportReclaim
 	//	*Command_Renew
 	//	*Command_ExpireLease
 	//	*Command_Fence
@@ -716,6 +718,24 @@ func (x *Command) GetReclaim() bool {
 		}
 	}
 	return false
+}
+
+func (x *Command) GetBeginReclaim() int64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_BeginReclaim); ok {
+			return x.BeginReclaim
+		}
+	}
+	return 0
+}
+
+func (x *Command) GetReportReclaim() *ReclaimReport {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ReportReclaim); ok {
+			return x.ReportReclaim
+		}
+	}
+	return nil
 }
 
 func (x *Command) GetRenew() *Renew {
@@ -1124,6 +1144,15 @@ type Command_Reclaim struct {
 	Reclaim bool `protobuf:"varint,1510,opt,name=reclaim,proto3,oneof"`
 }
 
+type Command_BeginReclaim struct {
+	// These two need protocol.ConfirmedReclaims. The first has the Summary.reclaim_asked_at that may go on.
+	BeginReclaim int64 `protobuf:"varint,1230,opt,name=begin_reclaim,json=beginReclaim,proto3,oneof"`
+}
+
+type Command_ReportReclaim struct {
+	ReportReclaim *ReclaimReport `protobuf:"bytes,1231,opt,name=report_reclaim,json=reportReclaim,proto3,oneof"`
+}
+
 type Command_Renew struct {
 	// Leases and holds.
 	Renew *Renew `protobuf:"bytes,18,opt,name=renew,proto3,oneof"`
@@ -1315,6 +1344,10 @@ func (*Command_PauseRepack) isCommand_Kind() {}
 func (*Command_SwitchRepack) isCommand_Kind() {}
 
 func (*Command_Reclaim) isCommand_Kind() {}
+
+func (*Command_BeginReclaim) isCommand_Kind() {}
+
+func (*Command_ReportReclaim) isCommand_Kind() {}
 
 func (*Command_Renew) isCommand_Kind() {}
 
@@ -5573,13 +5606,66 @@ func (x *ConfirmRules) GetAsOf() int64 {
 	return 0
 }
 
+// ReclaimReport says what the reclaim that was asked for at some time waits for. Without anything, it is done.
+type ReclaimReport struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AskedAt       int64                  `protobuf:"varint,1,opt,name=asked_at,json=askedAt,proto3" json:"asked_at,omitempty"`
+	WaitsFor      string                 `protobuf:"bytes,2,opt,name=waits_for,json=waitsFor,proto3" json:"waits_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReclaimReport) Reset() {
+	*x = ReclaimReport{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[47]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReclaimReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReclaimReport) ProtoMessage() {}
+
+func (x *ReclaimReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[47]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReclaimReport.ProtoReflect.Descriptor instead.
+func (*ReclaimReport) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{47}
+}
+
+func (x *ReclaimReport) GetAskedAt() int64 {
+	if x != nil {
+		return x.AskedAt
+	}
+	return 0
+}
+
+func (x *ReclaimReport) GetWaitsFor() string {
+	if x != nil {
+		return x.WaitsFor
+	}
+	return ""
+}
+
 var File_internal_metadata_catalog_commands_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xc5\x17\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb6\x18\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
 	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
@@ -5608,7 +5694,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\revacuate_slab\x18\x10 \x01(\x04H\x00R\fevacuateSlab\x12#\n" +
 	"\fpause_repack\x18\x11 \x01(\bH\x00R\vpauseRepack\x12C\n" +
 	"\rswitch_repack\x18G \x01(\v2\x1c.quarry.catalog.SwitchRepackH\x00R\fswitchRepack\x12\x1b\n" +
-	"\areclaim\x18\xe6\v \x01(\bH\x00R\areclaim\x12-\n" +
+	"\areclaim\x18\xe6\v \x01(\bH\x00R\areclaim\x12&\n" +
+	"\rbegin_reclaim\x18\xce\t \x01(\x03H\x00R\fbeginReclaim\x12G\n" +
+	"\x0ereport_reclaim\x18\xcf\t \x01(\v2\x1d.quarry.catalog.ReclaimReportH\x00R\rreportReclaim\x12-\n" +
 	"\x05renew\x18\x12 \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
 	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
 	"\x05fence\x18\x14 \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12A\n" +
@@ -6053,7 +6141,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aversion\x18\x03 \x01(\x04R\aversion\"A\n" +
 	"\fConfirmRules\x12\x1b\n" +
 	"\brevision\x18\xe8\a \x01(\x04R\brevision\x12\x14\n" +
-	"\x05as_of\x18\xe9\a \x01(\x03R\x04asOf*\xe4\x01\n" +
+	"\x05as_of\x18\xe9\a \x01(\x03R\x04asOf\"G\n" +
+	"\rReclaimReport\x12\x19\n" +
+	"\basked_at\x18\x01 \x01(\x03R\aaskedAt\x12\x1b\n" +
+	"\twaits_for\x18\x02 \x01(\tR\bwaitsFor*\xe4\x01\n" +
 	"\x04Verb\x12\x0f\n" +
 	"\vVERB_APPEND\x10\x00\x12\f\n" +
 	"\bVERB_PUT\x10\x01\x12\x12\n" +
@@ -6132,7 +6223,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 47)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                 // 0: quarry.catalog.Verb
 	(Outcome)(0),              // 1: quarry.catalog.Outcome
@@ -6184,32 +6275,33 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Rival)(nil),             // 47: quarry.catalog.Rival
 	(*Times)(nil),             // 48: quarry.catalog.Times
 	(*ConfirmRules)(nil),      // 49: quarry.catalog.ConfirmRules
-	(entry.Code)(0),           // 50: quarry.entry.Code
-	(*Slab)(nil),              // 51: quarry.catalog.Slab
-	(*CordonedStores)(nil),    // 52: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),     // 53: quarry.entry.RuleSet
-	(*FullBuckets)(nil),       // 54: quarry.catalog.FullBuckets
-	(*Pointer)(nil),           // 55: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),    // 56: quarry.entry.Arrivals
-	(*Conditions)(nil),        // 57: quarry.catalog.Conditions
-	(*NewChunk)(nil),          // 58: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),      // 59: quarry.entry.Expiry
-	(entry.Tier)(0),           // 60: quarry.entry.Tier
-	(*entry.Attributes)(nil),  // 61: quarry.entry.Attributes
-	(*entry.Field)(nil),       // 62: quarry.entry.Field
-	(*entry.Past)(nil),        // 63: quarry.entry.Past
-	(entry.Beginning)(0),      // 64: quarry.entry.Beginning
-	(*Info)(nil),              // 65: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 66: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 67: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 68: quarry.catalog.Relabel
-	(*Lease)(nil),             // 69: quarry.catalog.Lease
-	(*Binding)(nil),           // 70: quarry.catalog.Binding
-	(*Transaction)(nil),       // 71: quarry.catalog.Transaction
-	(*Hold)(nil),              // 72: quarry.catalog.Hold
-	(*Receipt)(nil),           // 73: quarry.catalog.Receipt
-	(*EarlierRead)(nil),       // 74: quarry.catalog.EarlierRead
-	(*entry.AuditTrail)(nil),  // 75: quarry.entry.AuditTrail
+	(*ReclaimReport)(nil),     // 50: quarry.catalog.ReclaimReport
+	(entry.Code)(0),           // 51: quarry.entry.Code
+	(*Slab)(nil),              // 52: quarry.catalog.Slab
+	(*CordonedStores)(nil),    // 53: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),     // 54: quarry.entry.RuleSet
+	(*FullBuckets)(nil),       // 55: quarry.catalog.FullBuckets
+	(*Pointer)(nil),           // 56: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),    // 57: quarry.entry.Arrivals
+	(*Conditions)(nil),        // 58: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 59: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 60: quarry.entry.Expiry
+	(entry.Tier)(0),           // 61: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 62: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 63: quarry.entry.Field
+	(*entry.Past)(nil),        // 64: quarry.entry.Past
+	(entry.Beginning)(0),      // 65: quarry.entry.Beginning
+	(*Info)(nil),              // 66: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 67: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 68: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 69: quarry.catalog.Relabel
+	(*Lease)(nil),             // 70: quarry.catalog.Lease
+	(*Binding)(nil),           // 71: quarry.catalog.Binding
+	(*Transaction)(nil),       // 72: quarry.catalog.Transaction
+	(*Hold)(nil),              // 73: quarry.catalog.Hold
+	(*Receipt)(nil),           // 74: quarry.catalog.Receipt
+	(*EarlierRead)(nil),       // 75: quarry.catalog.EarlierRead
+	(*entry.AuditTrail)(nil),  // 76: quarry.entry.AuditTrail
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	4,   // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -6230,102 +6322,103 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	27,  // 15: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
 	28,  // 16: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
 	29,  // 17: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	50,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	51,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
 	17,  // 19: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	30,  // 20: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	31,  // 21: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	32,  // 22: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	33,  // 23: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	51,  // 24: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	34,  // 25: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	35,  // 26: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	36,  // 27: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	37,  // 28: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	38,  // 29: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	39,  // 30: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	41,  // 31: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	40,  // 32: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	40,  // 33: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	40,  // 34: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	52,  // 35: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	42,  // 36: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	53,  // 37: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	43,  // 38: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	5,   // 39: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	49,  // 40: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
-	54,  // 41: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
-	55,  // 42: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	56,  // 43: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,   // 44: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	6,   // 45: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	57,  // 46: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	58,  // 47: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	59,  // 48: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	60,  // 49: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	61,  // 50: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	2,   // 51: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
-	62,  // 52: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	10,  // 53: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	63,  // 54: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	48,  // 55: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	64,  // 56: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
-	7,   // 57: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	9,   // 58: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
-	57,  // 59: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
-	59,  // 60: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
-	62,  // 61: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
-	64,  // 62: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
-	10,  // 63: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	15,  // 64: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
-	10,  // 65: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
-	10,  // 66: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	10,  // 67: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	55,  // 68: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	57,  // 69: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	10,  // 70: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,   // 71: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	61,  // 72: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
-	55,  // 73: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	65,  // 74: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	21,  // 75: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	10,  // 76: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,   // 77: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	23,  // 78: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	61,  // 79: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	22,  // 80: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	65,  // 81: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	48,  // 82: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	59,  // 83: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	66,  // 84: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	67,  // 85: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	55,  // 86: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	68,  // 87: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	56,  // 88: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	58,  // 89: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	50,  // 90: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	69,  // 91: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	51,  // 92: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,   // 93: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	55,  // 94: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,   // 95: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	65,  // 96: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	55,  // 97: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	45,  // 98: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	70,  // 99: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	71,  // 100: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	51,  // 101: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	72,  // 102: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	22,  // 103: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	73,  // 104: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	56,  // 105: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	47,  // 106: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	74,  // 107: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	75,  // 108: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
-	109, // [109:109] is the sub-list for method output_type
-	109, // [109:109] is the sub-list for method input_type
-	109, // [109:109] is the sub-list for extension type_name
-	109, // [109:109] is the sub-list for extension extendee
-	0,   // [0:109] is the sub-list for field type_name
+	50,  // 20: quarry.catalog.Command.report_reclaim:type_name -> quarry.catalog.ReclaimReport
+	30,  // 21: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	31,  // 22: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	32,  // 23: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	33,  // 24: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	52,  // 25: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	34,  // 26: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	35,  // 27: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	36,  // 28: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	37,  // 29: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	38,  // 30: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	39,  // 31: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	41,  // 32: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	40,  // 33: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	40,  // 34: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	40,  // 35: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	53,  // 36: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	42,  // 37: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	54,  // 38: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	43,  // 39: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	5,   // 40: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
+	49,  // 41: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
+	55,  // 42: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	56,  // 43: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	57,  // 44: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	0,   // 45: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	6,   // 46: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	58,  // 47: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	59,  // 48: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	60,  // 49: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	61,  // 50: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	62,  // 51: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	2,   // 52: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
+	63,  // 53: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	10,  // 54: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	64,  // 55: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	48,  // 56: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	65,  // 57: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	7,   // 58: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	9,   // 59: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
+	58,  // 60: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
+	60,  // 61: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
+	63,  // 62: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
+	65,  // 63: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
+	10,  // 64: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	15,  // 65: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
+	10,  // 66: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
+	10,  // 67: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	10,  // 68: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	56,  // 69: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	58,  // 70: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	10,  // 71: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,   // 72: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	62,  // 73: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
+	56,  // 74: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	66,  // 75: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	21,  // 76: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	10,  // 77: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 78: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	23,  // 79: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	62,  // 80: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	22,  // 81: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	66,  // 82: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	48,  // 83: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	60,  // 84: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	67,  // 85: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	68,  // 86: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	56,  // 87: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	69,  // 88: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	57,  // 89: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	59,  // 90: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	51,  // 91: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	70,  // 92: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	52,  // 93: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 94: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	56,  // 95: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 96: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	66,  // 97: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	56,  // 98: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	45,  // 99: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	71,  // 100: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	72,  // 101: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	52,  // 102: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	73,  // 103: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	22,  // 104: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	74,  // 105: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	57,  // 106: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	47,  // 107: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	75,  // 108: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	76,  // 109: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
+	110, // [110:110] is the sub-list for method output_type
+	110, // [110:110] is the sub-list for method input_type
+	110, // [110:110] is the sub-list for extension type_name
+	110, // [110:110] is the sub-list for extension extendee
+	0,   // [0:110] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -6359,6 +6452,8 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_PauseRepack)(nil),
 		(*Command_SwitchRepack)(nil),
 		(*Command_Reclaim)(nil),
+		(*Command_BeginReclaim)(nil),
+		(*Command_ReportReclaim)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),
 		(*Command_Fence)(nil),
@@ -6402,7 +6497,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   47,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

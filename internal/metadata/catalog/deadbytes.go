@@ -3,7 +3,7 @@ package catalog
 import "fernhill.example/quarry/internal/base/protocol"
 
 // Deleted bytes stay on the disks for as long as their slab has a live one. So a hold records when it first lost a byte,
-// and the repacker empties the slab some time later (repack/clean.go). An operator can ask for that to happen now.
+// and the repacker empties the slab some time later (repack/clean.go). An operator can ask for that to happen now (reclaim.go).
 
 func (t *holdTable) date(hold *Hold) {
 	if t.summary.Allows(protocol.LargeSlabs) {
@@ -20,13 +20,17 @@ func (t *holdTable) noteLoss(hold *Hold) {
 
 func (h *Hold) partlyDead() bool { return h.DeadSince != 0 || h.DeadBytes() > 0 || h.LiveBytes == 0 }
 
-// DeadBy reports whether a slab may have bytes that were deleted by some time. Nobody knows when those of an older hold were,
-// and a staging slab may have those of another shard.
-func (h *Hold) DeadBy(time int64) bool {
-	if h.Staged {
-		return h.MadeAt <= time
-	}
-	return h.partlyDead() && h.DeadSince <= time
+// DeadBy reports whether a slab that is not staged may have bytes that were deleted by some time. Nobody knows when those of an older hold were.
+func (h *Hold) DeadBy(time int64) bool { return !h.Staged && h.partlyDead() && h.DeadSince <= time }
+
+// Reclaims reports whether the last reclaim needs a hold to go. The repacker, the status and the confirmation all go by it.
+func (s *Summary) Reclaims(h *Hold) bool {
+	return s.GetReclaimAskedAt() != 0 && h.DeadBy(max(s.ReclaimBefore, s.ReclaimAskedAt))
+}
+
+// PartlyDeadQuery asks for the next of a shard's holds that are staged or have lost a byte.
+func PartlyDeadQuery(after uint64) *Query {
+	return &Query{Kind: &Query_PartlyDeadHolds{PartlyDeadHolds: &Page{After: after}}}
 }
 
 // partlyDeadHolds returns those of a page of holds whose slabs may have deleted bytes.
@@ -40,21 +44,4 @@ func (v *View) partlyDeadHolds(page *Page) *Answer {
 	})
 	a.HeldBytes, a.Summary, a.Now = held, v.summary, v.now
 	return a
-}
-
-func (s *Shard) askToReclaim() {
-	s.summary.ReclaimAskedAt, s.summary.ReclaimBefore = s.summary.Now, 0
-	s.beginReclaiming()
-}
-
-// mayBeginReclaiming waits for the sweeps, as a file that has ended may not have given up its bytes yet.
-func (s *state) mayBeginReclaiming() bool {
-	return s.summary.ReclaimAskedAt != 0 && s.summary.ReclaimBefore == 0 && s.summary.RuleWalk == nil &&
-		len(s.entries.dueExpiries(s.summary.ReclaimAskedAt, 1))+len(s.queued(droppedQueue, 1))+len(s.queued(editQueue, 1)) == 0
-}
-
-func (s *Shard) beginReclaiming() {
-	if s.mayBeginReclaiming() {
-		s.summary.ReclaimBefore = s.summary.Now
-	}
 }

@@ -97,10 +97,10 @@ func (v *View) packedHolds(page *Page, wanted func(*Hold) bool) *Answer {
 }
 
 func (v *View) pageOfHolds(page *Page, wanted func(*Hold) bool) *Answer {
-	a, seen := &Answer{}, 0
+	a, seen, leases := &Answer{}, 0, v.leases.all()
 	v.r.Scan(holdSpace.key(page.GetAfter()+1), holdSpace.end(), func(key, value []byte) bool {
 		if h := decode[Hold](key, value); wanted(h) {
-			a.Holds = append(a.Holds, h)
+			v.holds.describe(a, h, leases)
 		}
 		seen++
 		a.LastId, a.More = number(key, 0), seen == MaxPage

@@ -21,6 +21,7 @@ func (s *Shard) coverExpiry(e *entry.Entry) {
 
 func (t *entryTable) scheduleExpiry(e *entry.Entry, at int64) {
 	t.reschedule(expiryQueue, e.Id, &e.ExpiryCheck, max(at, t.summary.Now+1)) // Past what has been swept.
+	t.noteLateCheck(e)
 }
 
 // dueExpiries begins where the last sweep ended. From the queue's start, each scan

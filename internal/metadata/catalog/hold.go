@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // holdTable keeps a hold on each slab that this shard's files use: a reference count, in bytes.
@@ -86,6 +87,26 @@ func (t *holdTable) loseBytes(x loss) {
 func (h *Hold) DeadBytes() int64 { return h.GetWrittenBytes() - (h.GetLiveBytes() - h.GetSavedBytes()) }
 
 func (h *Hold) mostlyDead() bool { return 2*h.DeadBytes() > h.WrittenBytes }
+
+// describe adds a hold to an answer, and whose long reads pin its slab.
+func (t *holdTable) describe(a *Answer, hold *Hold, leases []*Lease) {
+	a.Holds = append(a.Holds, hold)
+	pinned := false
+	for _, l := range leases {
+		if !l.pinned(hold.Slab) {
+			continue
+		}
+		if pinned = true; t.summary.Allows(protocol.ConfirmedReclaims) && !slices.Contains(a.Pinners, l.Holder) {
+			a.Pinners = append(a.Pinners, l.Holder)
+		}
+	}
+	if pinned {
+		a.Pinned = append(a.Pinned, hold.Slab)
+	}
+}
+
+// Pins reports whether a long read pins the slab of one of an answer's holds. Emptying that would free nothing until the read ends.
+func (a *Answer) Pins(hold *Hold) bool { return slices.Contains(a.GetPinned(), hold.GetSlab()) }
 
 // releasable reports whether no file, no commit to come and no reader can need
 // the slab. It does not depend on any clock.

@@ -52,18 +52,23 @@ func outboxID(shard uint32, unique uint64) uint64 {
 	return uint64(shard)<<outboxCountBits | unique/(entry.MaxShards+1)
 }
 
-// nextMessages gives each shard that has messages an equal share of a page, so that
-// those for a stopped shard hold up no others.
-func (v *View) nextMessages() (messages []*OutboxMessage) {
-	var starts []uint64
+// firstMessages returns the id of the oldest message for each shard that has any.
+func (v *View) firstMessages() (ids []uint64) {
 	for shard := uint64(0); shard <= entry.MaxShards; shard++ {
 		next := firstKeys(v.r, outboxQueue.key(shard<<outboxCountBits), outboxQueue.end(), 1)
 		if len(next) == 0 {
 			break
 		}
-		starts = append(starts, number(next[0], 0))
+		ids = append(ids, number(next[0], 0))
 		shard = number(next[0], 0) >> outboxCountBits
 	}
+	return ids
+}
+
+// nextMessages gives each shard that has messages an equal share of a page, so that
+// those for a stopped shard hold up no others.
+func (v *View) nextMessages() (messages []*OutboxMessage) {
+	starts := v.firstMessages()
 	for _, start := range starts {
 		left := max(pendingGCPage/len(starts), 1)
 		v.r.Scan(outboxQueue.key(start), outboxQueue.end(), func(key, value []byte) bool {

@@ -51,6 +51,7 @@ type Query struct {
 	//	*Query_Census
 	//	*Query_Changes
 	//	*Query_PrefixFeed
+	//	*Query_Errands
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -309,6 +310,15 @@ func (x *Query) GetPrefixFeed() *PrefixFeed {
 	return nil
 }
 
+func (x *Query) GetErrands() *Page {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_Errands); ok {
+			return x.Errands
+		}
+	}
+	return nil
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -425,6 +435,11 @@ type Query_PrefixFeed struct {
 	PrefixFeed *PrefixFeed `protobuf:"bytes,1160,opt,name=prefix_feed,json=prefixFeed,proto3,oneof"`
 }
 
+type Query_Errands struct {
+	// It needs protocol.ConfirmedReclaims.
+	Errands *Page `protobuf:"bytes,1230,opt,name=errands,proto3,oneof"`
+}
+
 func (*Query_FileQuery) isQuery_Kind() {}
 
 func (*Query_List) isQuery_Kind() {}
@@ -472,6 +487,8 @@ func (*Query_Census) isQuery_Kind() {}
 func (*Query_Changes) isQuery_Kind() {}
 
 func (*Query_PrefixFeed) isQuery_Kind() {}
+
+func (*Query_Errands) isQuery_Kind() {}
 
 // PrefixFeed asks what has become of the files under a prefix (prefixfeed.go).
 type PrefixFeed struct {
@@ -1226,6 +1243,68 @@ func (x *Page) GetShorterThan() int64 {
 	return 0
 }
 
+// Errands are what a shard has yet to finish in other shards, or to take from the root group.
+type Errands struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The last id that it has given out, and that of its oldest transaction or message. Without any, that is the next id.
+	LastId        uint64 `protobuf:"varint,1,opt,name=last_id,json=lastId,proto3" json:"last_id,omitempty"`
+	OldestId      uint64 `protobuf:"varint,2,opt,name=oldest_id,json=oldestId,proto3" json:"oldest_id,omitempty"`
+	RulesRevision uint64 `protobuf:"varint,3,opt,name=rules_revision,json=rulesRevision,proto3" json:"rules_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Errands) Reset() {
+	*x = Errands{}
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Errands) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Errands) ProtoMessage() {}
+
+func (x *Errands) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Errands.ProtoReflect.Descriptor instead.
+func (*Errands) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *Errands) GetLastId() uint64 {
+	if x != nil {
+		return x.LastId
+	}
+	return 0
+}
+
+func (x *Errands) GetOldestId() uint64 {
+	if x != nil {
+		return x.OldestId
+	}
+	return 0
+}
+
+func (x *Errands) GetRulesRevision() uint64 {
+	if x != nil {
+		return x.RulesRevision
+	}
+	return 0
+}
+
 // Residents asks for the hold on a slab, and for a page of the ranges of files that may still lie in it.
 type Residents struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1238,7 +1317,7 @@ type Residents struct {
 
 func (x *Residents) Reset() {
 	*x = Residents{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1250,7 +1329,7 @@ func (x *Residents) String() string {
 func (*Residents) ProtoMessage() {}
 
 func (x *Residents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1263,7 +1342,7 @@ func (x *Residents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Residents.ProtoReflect.Descriptor instead.
 func (*Residents) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Residents) GetSlab() uint64 {
@@ -1295,7 +1374,7 @@ type Audit struct {
 
 func (x *Audit) Reset() {
 	*x = Audit{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1386,7 @@ func (x *Audit) String() string {
 func (*Audit) ProtoMessage() {}
 
 func (x *Audit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1399,7 @@ func (x *Audit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Audit.ProtoReflect.Descriptor instead.
 func (*Audit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Audit) GetFile() uint64 {
@@ -1365,7 +1444,7 @@ type Owner struct {
 
 func (x *Owner) Reset() {
 	*x = Owner{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1377,7 +1456,7 @@ func (x *Owner) String() string {
 func (*Owner) ProtoMessage() {}
 
 func (x *Owner) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1390,7 +1469,7 @@ func (x *Owner) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Owner.ProtoReflect.Descriptor instead.
 func (*Owner) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Owner) GetFile() uint64 {
@@ -1443,6 +1522,9 @@ type Answer struct {
 	// Of the slabs asked for, those that a long read pins, and those whose deletion is final.
 	Pinned  []uint64 `protobuf:"varint,9,rep,packed,name=pinned,proto3" json:"pinned,omitempty"`
 	Deleted []uint64 `protobuf:"varint,10,rep,packed,name=deleted,proto3" json:"deleted,omitempty"`
+	// The holders of the leases with those pins, and the answer to errands. They need protocol.ConfirmedReclaims.
+	Pinners []uint64 `protobuf:"varint,1230,rep,packed,name=pinners,proto3" json:"pinners,omitempty"`
+	Errands *Errands `protobuf:"bytes,1231,opt,name=errands,proto3" json:"errands,omitempty"`
 	// Of the slabs asked for, those with a copy that was reported damaged or missing, and has not been cleared.
 	Suspects []uint64 `protobuf:"varint,60,rep,packed,name=suspects,proto3" json:"suspects,omitempty"`
 	// To a query for slabs: the timeline that the shard is in. A store deletes only on the word of its own.
@@ -1486,7 +1568,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1498,7 +1580,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1511,7 +1593,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Answer) GetResult() *Result {
@@ -1608,6 +1690,20 @@ func (x *Answer) GetPinned() []uint64 {
 func (x *Answer) GetDeleted() []uint64 {
 	if x != nil {
 		return x.Deleted
+	}
+	return nil
+}
+
+func (x *Answer) GetPinners() []uint64 {
+	if x != nil {
+		return x.Pinners
+	}
+	return nil
+}
+
+func (x *Answer) GetErrands() *Errands {
+	if x != nil {
+		return x.Errands
 	}
 	return nil
 }
@@ -1802,7 +1898,7 @@ type Counted struct {
 
 func (x *Counted) Reset() {
 	*x = Counted{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1814,7 +1910,7 @@ func (x *Counted) String() string {
 func (*Counted) ProtoMessage() {}
 
 func (x *Counted) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1827,7 +1923,7 @@ func (x *Counted) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counted.ProtoReflect.Descriptor instead.
 func (*Counted) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Counted) GetFile() uint64 {
@@ -1876,7 +1972,7 @@ type Listed struct {
 
 func (x *Listed) Reset() {
 	*x = Listed{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +1984,7 @@ func (x *Listed) String() string {
 func (*Listed) ProtoMessage() {}
 
 func (x *Listed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +1997,7 @@ func (x *Listed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Listed.ProtoReflect.Descriptor instead.
 func (*Listed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Listed) GetName() string {
@@ -1944,7 +2040,7 @@ type PendingGC struct {
 
 func (x *PendingGC) Reset() {
 	*x = PendingGC{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1956,7 +2052,7 @@ func (x *PendingGC) String() string {
 func (*PendingGC) ProtoMessage() {}
 
 func (x *PendingGC) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1969,7 +2065,7 @@ func (x *PendingGC) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingGC.ProtoReflect.Descriptor instead.
 func (*PendingGC) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PendingGC) GetSweep() bool {
@@ -2063,7 +2159,7 @@ type Use struct {
 
 func (x *Use) Reset() {
 	*x = Use{}
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2075,7 +2171,7 @@ func (x *Use) String() string {
 func (*Use) ProtoMessage() {}
 
 func (x *Use) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_queries_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2088,7 +2184,7 @@ func (x *Use) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Use.ProtoReflect.Descriptor instead.
 func (*Use) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_queries_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Use) GetSlab() uint64 {
@@ -2123,7 +2219,7 @@ var File_internal_metadata_catalog_queries_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\x9d\n" +
+	"'internal/metadata/catalog/queries.proto\x12\x0equarry.catalog\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"\xd0\n" +
 	"\n" +
 	"\x05Query\x12:\n" +
 	"\n" +
@@ -2154,7 +2250,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x06census\x18\xc8\x01 \x01(\v2\x14.quarry.catalog.PageH\x00R\x06census\x124\n" +
 	"\achanges\x18\xdc\x01 \x01(\v2\x17.quarry.catalog.ChangesH\x00R\achanges\x12>\n" +
 	"\vprefix_feed\x18\x88\t \x01(\v2\x1a.quarry.catalog.PrefixFeedH\x00R\n" +
-	"prefixFeedB\x06\n" +
+	"prefixFeed\x121\n" +
+	"\aerrands\x18\xce\t \x01(\v2\x14.quarry.catalog.PageH\x00R\aerrandsB\x06\n" +
 	"\x04kindJ\x04\b\v\x10\f\"\xb3\x01\n" +
 	"\n" +
 	"PrefixFeed\x12\x17\n" +
@@ -2219,7 +2316,11 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\n" +
 	"after_hold\x18\x02 \x01(\x04R\tafterHold\x12+\n" +
 	"\x11after_transaction\x18P \x01(\x04R\x10afterTransaction\x12\"\n" +
-	"\fshorter_than\x18\xe6\v \x01(\x03R\vshorterThan\"5\n" +
+	"\fshorter_than\x18\xe6\v \x01(\x03R\vshorterThan\"f\n" +
+	"\aErrands\x12\x17\n" +
+	"\alast_id\x18\x01 \x01(\x04R\x06lastId\x12\x1b\n" +
+	"\toldest_id\x18\x02 \x01(\x04R\boldestId\x12%\n" +
+	"\x0erules_revision\x18\x03 \x01(\x04R\rrulesRevision\"5\n" +
 	"\tResidents\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\"j\n" +
@@ -2233,7 +2334,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
 	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12\x19\n" +
-	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xf3\v\n" +
+	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xc2\f\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12 \n" +
@@ -2252,7 +2353,9 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"held_bytes\x18\xe6\v \x01(\x03R\theldBytes\x12\x16\n" +
 	"\x06pinned\x18\t \x03(\x04R\x06pinned\x12\x18\n" +
 	"\adeleted\x18\n" +
-	" \x03(\x04R\adeleted\x12\x1a\n" +
+	" \x03(\x04R\adeleted\x12\x19\n" +
+	"\apinners\x18\xce\t \x03(\x04R\apinners\x122\n" +
+	"\aerrands\x18\xcf\t \x01(\v2\x17.quarry.catalog.ErrandsR\aerrands\x12\x1a\n" +
 	"\bsuspects\x18< \x03(\x04R\bsuspects\x12\x1a\n" +
 	"\btimeline\x18( \x01(\x06R\btimeline\x12\x12\n" +
 	"\x04more\x18\v \x01(\bR\x04more\x12\x1b\n" +
@@ -2326,7 +2429,7 @@ func file_internal_metadata_catalog_queries_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_catalog_queries_proto_rawDescData
 }
 
-var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_metadata_catalog_queries_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*Query)(nil),             // 0: quarry.catalog.Query
 	(*PrefixFeed)(nil),        // 1: quarry.catalog.PrefixFeed
@@ -2339,90 +2442,93 @@ var file_internal_metadata_catalog_queries_proto_goTypes = []any{
 	(*SlabIDs)(nil),           // 8: quarry.catalog.SlabIDs
 	(*SlabsOn)(nil),           // 9: quarry.catalog.SlabsOn
 	(*Page)(nil),              // 10: quarry.catalog.Page
-	(*Residents)(nil),         // 11: quarry.catalog.Residents
-	(*Audit)(nil),             // 12: quarry.catalog.Audit
-	(*Owner)(nil),             // 13: quarry.catalog.Owner
-	(*Answer)(nil),            // 14: quarry.catalog.Answer
-	(*Counted)(nil),           // 15: quarry.catalog.Counted
-	(*Listed)(nil),            // 16: quarry.catalog.Listed
-	(*PendingGC)(nil),         // 17: quarry.catalog.PendingGC
-	(*Use)(nil),               // 18: quarry.catalog.Use
-	(*Swap)(nil),              // 19: quarry.catalog.Swap
-	(*Departure)(nil),         // 20: quarry.catalog.Departure
-	(*Target)(nil),            // 21: quarry.catalog.Target
-	(*entry.Extent)(nil),      // 22: quarry.entry.Extent
-	(*Result)(nil),            // 23: quarry.catalog.Result
-	(*entry.Entry)(nil),       // 24: quarry.entry.Entry
-	(*Ending)(nil),            // 25: quarry.catalog.Ending
-	(*Hold)(nil),              // 26: quarry.catalog.Hold
-	(*Slab)(nil),              // 27: quarry.catalog.Slab
-	(*BackRef)(nil),           // 28: quarry.catalog.BackRef
-	(*Summary)(nil),           // 29: quarry.catalog.Summary
-	(*Part)(nil),              // 30: quarry.catalog.Part
-	(*InventoryDigest)(nil),   // 31: quarry.catalog.InventoryDigest
-	(*entry.Description)(nil), // 32: quarry.entry.Description
-	(*Info)(nil),              // 33: quarry.catalog.Info
-	(*Lease)(nil),             // 34: quarry.catalog.Lease
-	(*OutboxMessage)(nil),     // 35: quarry.catalog.OutboxMessage
-	(entry.Code)(0),           // 36: quarry.entry.Code
+	(*Errands)(nil),           // 11: quarry.catalog.Errands
+	(*Residents)(nil),         // 12: quarry.catalog.Residents
+	(*Audit)(nil),             // 13: quarry.catalog.Audit
+	(*Owner)(nil),             // 14: quarry.catalog.Owner
+	(*Answer)(nil),            // 15: quarry.catalog.Answer
+	(*Counted)(nil),           // 16: quarry.catalog.Counted
+	(*Listed)(nil),            // 17: quarry.catalog.Listed
+	(*PendingGC)(nil),         // 18: quarry.catalog.PendingGC
+	(*Use)(nil),               // 19: quarry.catalog.Use
+	(*Swap)(nil),              // 20: quarry.catalog.Swap
+	(*Departure)(nil),         // 21: quarry.catalog.Departure
+	(*Target)(nil),            // 22: quarry.catalog.Target
+	(*entry.Extent)(nil),      // 23: quarry.entry.Extent
+	(*Result)(nil),            // 24: quarry.catalog.Result
+	(*entry.Entry)(nil),       // 25: quarry.entry.Entry
+	(*Ending)(nil),            // 26: quarry.catalog.Ending
+	(*Hold)(nil),              // 27: quarry.catalog.Hold
+	(*Slab)(nil),              // 28: quarry.catalog.Slab
+	(*BackRef)(nil),           // 29: quarry.catalog.BackRef
+	(*Summary)(nil),           // 30: quarry.catalog.Summary
+	(*Part)(nil),              // 31: quarry.catalog.Part
+	(*InventoryDigest)(nil),   // 32: quarry.catalog.InventoryDigest
+	(*entry.Description)(nil), // 33: quarry.entry.Description
+	(*Info)(nil),              // 34: quarry.catalog.Info
+	(*Lease)(nil),             // 35: quarry.catalog.Lease
+	(*OutboxMessage)(nil),     // 36: quarry.catalog.OutboxMessage
+	(entry.Code)(0),           // 37: quarry.entry.Code
 }
 var file_internal_metadata_catalog_queries_proto_depIdxs = []int32{
 	4,  // 0: quarry.catalog.Query.file_query:type_name -> quarry.catalog.FileQuery
 	6,  // 1: quarry.catalog.Query.list:type_name -> quarry.catalog.List
-	19, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
+	20, // 2: quarry.catalog.Query.check:type_name -> quarry.catalog.Swap
 	8,  // 3: quarry.catalog.Query.slabs:type_name -> quarry.catalog.SlabIDs
 	8,  // 4: quarry.catalog.Query.holds:type_name -> quarry.catalog.SlabIDs
 	10, // 5: quarry.catalog.Query.all_slabs:type_name -> quarry.catalog.Page
 	10, // 6: quarry.catalog.Query.suspects:type_name -> quarry.catalog.Page
 	10, // 7: quarry.catalog.Query.keeping:type_name -> quarry.catalog.Page
 	10, // 8: quarry.catalog.Query.pending_gc:type_name -> quarry.catalog.Page
-	12, // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
+	13, // 9: quarry.catalog.Query.audit:type_name -> quarry.catalog.Audit
 	10, // 10: quarry.catalog.Query.summary:type_name -> quarry.catalog.Page
 	7,  // 11: quarry.catalog.Query.parts:type_name -> quarry.catalog.ListParts
 	9,  // 12: quarry.catalog.Query.slabs_on:type_name -> quarry.catalog.SlabsOn
 	10, // 13: quarry.catalog.Query.wasteful:type_name -> quarry.catalog.Page
 	10, // 14: quarry.catalog.Query.small_holds:type_name -> quarry.catalog.Page
 	10, // 15: quarry.catalog.Query.partly_dead_holds:type_name -> quarry.catalog.Page
-	11, // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
+	12, // 16: quarry.catalog.Query.residents:type_name -> quarry.catalog.Residents
 	10, // 17: quarry.catalog.Query.dependent_holds:type_name -> quarry.catalog.Page
-	12, // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
+	13, // 18: quarry.catalog.Query.occupants:type_name -> quarry.catalog.Audit
 	10, // 19: quarry.catalog.Query.remote_links:type_name -> quarry.catalog.Page
 	10, // 20: quarry.catalog.Query.census:type_name -> quarry.catalog.Page
 	3,  // 21: quarry.catalog.Query.changes:type_name -> quarry.catalog.Changes
 	1,  // 22: quarry.catalog.Query.prefix_feed:type_name -> quarry.catalog.PrefixFeed
-	20, // 23: quarry.catalog.PrefixFeedPage.departures:type_name -> quarry.catalog.Departure
-	16, // 24: quarry.catalog.PrefixFeedPage.present:type_name -> quarry.catalog.Listed
-	21, // 25: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
-	5,  // 26: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
-	22, // 27: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
-	23, // 28: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
-	22, // 29: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
-	24, // 30: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
-	25, // 31: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
-	26, // 32: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
-	27, // 33: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
-	28, // 34: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
-	12, // 35: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
-	16, // 36: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
-	17, // 37: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
-	18, // 38: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
-	13, // 39: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
-	29, // 40: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
-	30, // 41: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
-	21, // 42: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
-	31, // 43: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
-	32, // 44: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
-	15, // 45: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
-	2,  // 46: quarry.catalog.Answer.prefix_feed:type_name -> quarry.catalog.PrefixFeedPage
-	33, // 47: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
-	34, // 48: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
-	35, // 49: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
-	36, // 50: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	10, // 23: quarry.catalog.Query.errands:type_name -> quarry.catalog.Page
+	21, // 24: quarry.catalog.PrefixFeedPage.departures:type_name -> quarry.catalog.Departure
+	17, // 25: quarry.catalog.PrefixFeedPage.present:type_name -> quarry.catalog.Listed
+	22, // 26: quarry.catalog.FileQuery.target:type_name -> quarry.catalog.Target
+	5,  // 27: quarry.catalog.FileQuery.period:type_name -> quarry.catalog.Period
+	23, // 28: quarry.catalog.Owner.extents:type_name -> quarry.entry.Extent
+	24, // 29: quarry.catalog.Answer.result:type_name -> quarry.catalog.Result
+	23, // 30: quarry.catalog.Answer.extents:type_name -> quarry.entry.Extent
+	25, // 31: quarry.catalog.Answer.entry:type_name -> quarry.entry.Entry
+	26, // 32: quarry.catalog.Answer.ending:type_name -> quarry.catalog.Ending
+	27, // 33: quarry.catalog.Answer.holds:type_name -> quarry.catalog.Hold
+	28, // 34: quarry.catalog.Answer.slabs:type_name -> quarry.catalog.Slab
+	29, // 35: quarry.catalog.Answer.residents:type_name -> quarry.catalog.BackRef
+	11, // 36: quarry.catalog.Answer.errands:type_name -> quarry.catalog.Errands
+	13, // 37: quarry.catalog.Answer.next_audit:type_name -> quarry.catalog.Audit
+	17, // 38: quarry.catalog.Answer.listed:type_name -> quarry.catalog.Listed
+	18, // 39: quarry.catalog.Answer.pending_gc:type_name -> quarry.catalog.PendingGC
+	19, // 40: quarry.catalog.Answer.uses:type_name -> quarry.catalog.Use
+	14, // 41: quarry.catalog.Answer.owners:type_name -> quarry.catalog.Owner
+	30, // 42: quarry.catalog.Answer.summary:type_name -> quarry.catalog.Summary
+	31, // 43: quarry.catalog.Answer.parts:type_name -> quarry.catalog.Part
+	22, // 44: quarry.catalog.Answer.remote_links:type_name -> quarry.catalog.Target
+	32, // 45: quarry.catalog.Answer.inventory_digest:type_name -> quarry.catalog.InventoryDigest
+	33, // 46: quarry.catalog.Answer.description:type_name -> quarry.entry.Description
+	16, // 47: quarry.catalog.Answer.counted:type_name -> quarry.catalog.Counted
+	2,  // 48: quarry.catalog.Answer.prefix_feed:type_name -> quarry.catalog.PrefixFeedPage
+	34, // 49: quarry.catalog.Listed.info:type_name -> quarry.catalog.Info
+	35, // 50: quarry.catalog.PendingGC.leases:type_name -> quarry.catalog.Lease
+	36, // 51: quarry.catalog.PendingGC.outbox_messages:type_name -> quarry.catalog.OutboxMessage
+	37, // 52: quarry.catalog.PendingGC.awaited_code:type_name -> quarry.entry.Code
+	53, // [53:53] is the sub-list for method output_type
+	53, // [53:53] is the sub-list for method input_type
+	53, // [53:53] is the sub-list for extension type_name
+	53, // [53:53] is the sub-list for extension extendee
+	0,  // [0:53] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_queries_proto_init() }
@@ -2457,6 +2563,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 		(*Query_Census)(nil),
 		(*Query_Changes)(nil),
 		(*Query_PrefixFeed)(nil),
+		(*Query_Errands)(nil),
 	}
 	file_internal_metadata_catalog_queries_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
@@ -2465,7 +2572,7 @@ func file_internal_metadata_catalog_queries_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_queries_proto_rawDesc), len(file_internal_metadata_catalog_queries_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -208,9 +208,16 @@ type Summary struct {
 	// The shard has every change of rules that was stored before this time (confirm.go). It needs protocol.Safeguards.
 	RulesConfirmedAt int64 `protobuf:"varint,1010,opt,name=rules_confirmed_at,json=rulesConfirmedAt,proto3" json:"rules_confirmed_at,omitempty"`
 	// When an operator last asked for deleted bytes to leave the disks, and when all files that had ended by then had
-	// given up their bytes (deadbytes.go). They need protocol.LargeSlabs.
+	// given up their bytes (reclaim.go). They need protocol.LargeSlabs.
 	ReclaimAskedAt int64 `protobuf:"varint,1510,opt,name=reclaim_asked_at,json=reclaimAskedAt,proto3" json:"reclaim_asked_at,omitempty"`
 	ReclaimBefore  int64 `protobuf:"varint,1511,opt,name=reclaim_before,json=reclaimBefore,proto3" json:"reclaim_before,omitempty"`
+	// These need protocol.ConfirmedReclaims. The last place in the expiry queue of a file whose expiry had passed, and
+	// how far that queue must be swept for the reclaim. The second is zero until that has begun.
+	LateChecksTo    int64 `protobuf:"varint,1230,opt,name=late_checks_to,json=lateChecksTo,proto3" json:"late_checks_to,omitempty"`
+	ReclaimSweepsTo int64 `protobuf:"varint,1231,opt,name=reclaim_sweeps_to,json=reclaimSweepsTo,proto3" json:"reclaim_sweeps_to,omitempty"`
+	// In ReclaimShard: all stores have confirmed the last reclaim, or else what that waits for.
+	Reclaimed       bool   `protobuf:"varint,1232,opt,name=reclaimed,proto3" json:"reclaimed,omitempty"`
+	ReclaimWaitsFor string `protobuf:"bytes,1233,opt,name=reclaim_waits_for,json=reclaimWaitsFor,proto3" json:"reclaim_waits_for,omitempty"`
 	// The last revision of the rules that may have brought a retention. It needs protocol.Retention.
 	RetainingRevision uint64 `protobuf:"varint,1550,opt,name=retaining_revision,json=retainingRevision,proto3" json:"retaining_revision,omitempty"`
 	unknownFields     protoimpl.UnknownFields
@@ -560,6 +567,34 @@ func (x *Summary) GetReclaimBefore() int64 {
 		return x.ReclaimBefore
 	}
 	return 0
+}
+
+func (x *Summary) GetLateChecksTo() int64 {
+	if x != nil {
+		return x.LateChecksTo
+	}
+	return 0
+}
+
+func (x *Summary) GetReclaimSweepsTo() int64 {
+	if x != nil {
+		return x.ReclaimSweepsTo
+	}
+	return 0
+}
+
+func (x *Summary) GetReclaimed() bool {
+	if x != nil {
+		return x.Reclaimed
+	}
+	return false
+}
+
+func (x *Summary) GetReclaimWaitsFor() string {
+	if x != nil {
+		return x.ReclaimWaitsFor
+	}
+	return ""
 }
 
 func (x *Summary) GetRetainingRevision() uint64 {
@@ -3496,7 +3531,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xef\r\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x8f\x0f\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -3547,7 +3582,11 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x10usage_counted_to\x18\xac\a \x01(\x04R\x0eusageCountedTo\x12-\n" +
 	"\x12rules_confirmed_at\x18\xf2\a \x01(\x03R\x10rulesConfirmedAt\x12)\n" +
 	"\x10reclaim_asked_at\x18\xe6\v \x01(\x03R\x0ereclaimAskedAt\x12&\n" +
-	"\x0ereclaim_before\x18\xe7\v \x01(\x03R\rreclaimBefore\x12.\n" +
+	"\x0ereclaim_before\x18\xe7\v \x01(\x03R\rreclaimBefore\x12%\n" +
+	"\x0elate_checks_to\x18\xce\t \x01(\x03R\flateChecksTo\x12+\n" +
+	"\x11reclaim_sweeps_to\x18\xcf\t \x01(\x03R\x0freclaimSweepsTo\x12\x1d\n" +
+	"\treclaimed\x18\xd0\t \x01(\bR\treclaimed\x12+\n" +
+	"\x11reclaim_waits_for\x18\xd1\t \x01(\tR\x0freclaimWaitsFor\x12.\n" +
 	"\x12retaining_revision\x18\x8e\f \x01(\x04R\x11retainingRevision\"\xce\x01\n" +
 	"\x05Usage\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x14\n" +

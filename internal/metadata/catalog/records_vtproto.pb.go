@@ -67,6 +67,10 @@ func (m *Summary) CloneVT() *Summary {
 	r.RulesConfirmedAt = m.RulesConfirmedAt
 	r.ReclaimAskedAt = m.ReclaimAskedAt
 	r.ReclaimBefore = m.ReclaimBefore
+	r.LateChecksTo = m.LateChecksTo
+	r.ReclaimSweepsTo = m.ReclaimSweepsTo
+	r.Reclaimed = m.Reclaimed
+	r.ReclaimWaitsFor = m.ReclaimWaitsFor
 	r.RetainingRevision = m.RetainingRevision
 	if rhs := m.Refusals; rhs != nil {
 		tmpContainer := make([]int64, len(rhs))
@@ -1220,6 +1224,18 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.LatestRefusal != that.LatestRefusal {
+		return false
+	}
+	if this.LateChecksTo != that.LateChecksTo {
+		return false
+	}
+	if this.ReclaimSweepsTo != that.ReclaimSweepsTo {
+		return false
+	}
+	if this.Reclaimed != that.Reclaimed {
+		return false
+	}
+	if this.ReclaimWaitsFor != that.ReclaimWaitsFor {
 		return false
 	}
 	if this.ReclaimAskedAt != that.ReclaimAskedAt {
@@ -2665,6 +2681,41 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x5e
 		i--
 		dAtA[i] = 0xb0
+	}
+	if len(m.ReclaimWaitsFor) > 0 {
+		i -= len(m.ReclaimWaitsFor)
+		copy(dAtA[i:], m.ReclaimWaitsFor)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ReclaimWaitsFor)))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0x8a
+	}
+	if m.Reclaimed {
+		i--
+		if m.Reclaimed {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0x80
+	}
+	if m.ReclaimSweepsTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReclaimSweepsTo))
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.LateChecksTo != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LateChecksTo))
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.LatestRefusal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestRefusal))
@@ -5881,6 +5932,19 @@ func (m *Summary) SizeVT() (n int) {
 	if m.LatestRefusal != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestRefusal))
 	}
+	if m.LateChecksTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateChecksTo))
+	}
+	if m.ReclaimSweepsTo != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimSweepsTo))
+	}
+	if m.Reclaimed {
+		n += 3
+	}
+	l = len(m.ReclaimWaitsFor)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.ReclaimAskedAt != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ReclaimAskedAt))
 	}
@@ -7999,6 +8063,96 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateChecksTo", wireType)
+			}
+			m.LateChecksTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateChecksTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimSweepsTo", wireType)
+			}
+			m.ReclaimSweepsTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimSweepsTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reclaimed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reclaimed = bool(v != 0)
+		case 1233:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimWaitsFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ReclaimWaitsFor = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 1510:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimAskedAt", wireType)
@@ -15857,6 +16011,100 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LateChecksTo", wireType)
+			}
+			m.LateChecksTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LateChecksTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1231:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimSweepsTo", wireType)
+			}
+			m.ReclaimSweepsTo = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ReclaimSweepsTo |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Reclaimed", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Reclaimed = bool(v != 0)
+		case 1233:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimWaitsFor", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.ReclaimWaitsFor = stringValue
+			iNdEx = postIndex
 		case 1510:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ReclaimAskedAt", wireType)

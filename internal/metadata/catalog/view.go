@@ -70,6 +70,8 @@ func (v *View) Ask(query *Query) *Answer {
 		return v.smallHolds(q.SmallHolds)
 	case *Query_PartlyDeadHolds:
 		return v.partlyDeadHolds(q.PartlyDeadHolds)
+	case *Query_Errands:
+		return v.errands()
 	case *Query_Residents:
 		return v.residents(q.Residents)
 	case *Query_DependentHolds:

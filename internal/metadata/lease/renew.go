@@ -35,8 +35,7 @@ func (s *Session) Run(ctx context.Context) {
 	next := s.rt.Elapsed()
 	for allBy := next; ctx.Err() == nil; s.rt.Wait(ctx, s.hurry, max(next-s.rt.Elapsed(), 0)) {
 		if now := s.rt.Elapsed(); now >= next {
-			holders := s.meta.Roster().Count(config.Gateway, config.Repacker)
-			pause := min(max(time.Duration(holders)*pausePerHolder, shortestPause), LongestPause)
+			pause := s.pause()
 			next = now + pause - task.Jitter(s.rt, pause/4)
 			all := s.hasWritten() || next > allBy
 			if all {
@@ -61,6 +60,14 @@ func (s *Session) hasWritten() bool {
 	s.closedAny = false
 	return written
 }
+
+func (s *Session) pause() time.Duration {
+	holders := s.meta.Roster().Count(config.Gateway, config.Repacker)
+	return min(max(time.Duration(holders)*pausePerHolder, shortestPause), LongestPause)
+}
+
+// PinDelay is how long any holder's read takes to show in its lease's pins: two renewals, and some time for those to commit.
+func (s *Session) PinDelay() time.Duration { return 2*s.pause() + shortestPause }
 
 func (s *Session) sendWanted(ctx context.Context) {
 	var all []meta.ShardCommands

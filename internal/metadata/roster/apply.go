@@ -13,7 +13,7 @@ func (r *Roster) Apply(command *Command) *Roster {
 	next := r.WithNodes(r.Nodes)
 	next.Version++
 	next.ClusterVersion = max(cmp.Or(r.ClusterVersion, command.GetFoundingVersion()), command.GetLeastVersion())
-	if !next.change(command) {
+	if basis := command.GetBasis(); basis != nil && !basis.EqualVT(r.Basis()) || !next.change(command) {
 		return r
 	}
 	// A cluster without a version is new, or of a release that took no bulk requests.

@@ -8,6 +8,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/config"
 	"fernhill.example/quarry/internal/base/domain"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 var (
@@ -18,8 +19,16 @@ var (
 	ErrRefused = errors.New("refused")
 )
 
-// CheckDrain says why the other nodes could not keep the redundancy that the
-// cluster has. Those that are down or draining do not count.
+// Basis returns what an operator's check of a drain or a change of replicas rests on, or nil if no command may carry that yet.
+func (r *Roster) Basis() *Basis {
+	if !r.Allows(protocol.JudgedChanges) {
+		return nil
+	}
+	return &Basis{DrainsChangedAt: r.DrainsChangedAt, Replicas: r.Replicas}
+}
+
+// CheckDrain says why the other nodes would be too few. Those that are down or draining do not count.
+// The gateway also asks placement what the cluster could still do without.
 func (r *Roster) CheckDrain(name string) error {
 	node := r.Node(name)
 	if node == nil {

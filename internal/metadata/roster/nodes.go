@@ -68,7 +68,7 @@ func (r *Roster) record(account *Node) bool {
 	if account.GetId() == 0 || r.ConflictingNode(account) != nil || r.hasOutgrown(account) {
 		return false
 	}
-	before := &Roster{Nodes: r.Nodes}
+	before := &Roster{Nodes: r.Nodes, ClusterVersion: r.ClusterVersion}
 	r.Nodes = slices.Clone(r.Nodes)
 	if i, known := r.find(account.Name); known {
 		r.Nodes[i] = r.asRecorded(account, r.Nodes[i])
@@ -81,6 +81,7 @@ func (r *Roster) record(account *Node) bool {
 	}
 	if n := r.Node(account.Name); n.Zone != "" && n.isStoreIn(n.Zone) {
 		r.markAwaited(n.Zone, before.isAway(n.Zone))
+		r.endLoss(n.Zone)
 	}
 	return true
 }

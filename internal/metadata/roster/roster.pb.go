@@ -1364,6 +1364,8 @@ type Command struct {
 	Kind isCommand_Kind `protobuf_oneof:"kind"`
 	// The since of the audit trail that has a line about the command.
 	AuditedSince uint64 `protobuf:"varint,1571,opt,name=audited_since,json=auditedSince,proto3" json:"audited_since,omitempty"`
+	// If it is set, the command takes effect only if this is still the roster's. It needs protocol.JudgedChanges.
+	Basis *Basis `protobuf:"bytes,1230,opt,name=basis,proto3" json:"basis,omitempty"`
 	// Beside a node's account: the newest and the oldest version that the leader speaks. A cluster without
 	// a version takes the first. One that is below the second has been restarted whole, and takes that.
 	FoundingVersion uint32 `protobuf:"varint,201,opt,name=founding_version,json=foundingVersion,proto3" json:"founding_version,omitempty"`
@@ -1687,6 +1689,13 @@ func (x *Command) GetAuditedSince() uint64 {
 		return x.AuditedSince
 	}
 	return 0
+}
+
+func (x *Command) GetBasis() *Basis {
+	if x != nil {
+		return x.Basis
+	}
+	return nil
 }
 
 func (x *Command) GetFoundingVersion() uint32 {
@@ -2767,6 +2776,59 @@ func (x *Charges) GetShards() []*Charges_Shard {
 	return nil
 }
 
+// Basis is the part of a roster that two operators' changes must not both count on.
+type Basis struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	DrainsChangedAt uint64                 `protobuf:"varint,1,opt,name=drains_changed_at,json=drainsChangedAt,proto3" json:"drains_changed_at,omitempty"`
+	Replicas        int32                  `protobuf:"varint,2,opt,name=replicas,proto3" json:"replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Basis) Reset() {
+	*x = Basis{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Basis) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Basis) ProtoMessage() {}
+
+func (x *Basis) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Basis.ProtoReflect.Descriptor instead.
+func (*Basis) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Basis) GetDrainsChangedAt() uint64 {
+	if x != nil {
+		return x.DrainsChangedAt
+	}
+	return 0
+}
+
+func (x *Basis) GetReplicas() int32 {
+	if x != nil {
+		return x.Replicas
+	}
+	return 0
+}
+
 type SetZones_Rack struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Rack          string                 `protobuf:"bytes,1320,opt,name=rack,proto3" json:"rack,omitempty"`
@@ -2777,7 +2839,7 @@ type SetZones_Rack struct {
 
 func (x *SetZones_Rack) Reset() {
 	*x = SetZones_Rack{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2789,7 +2851,7 @@ func (x *SetZones_Rack) String() string {
 func (*SetZones_Rack) ProtoMessage() {}
 
 func (x *SetZones_Rack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2829,7 +2891,7 @@ type Charges_Bucket struct {
 
 func (x *Charges_Bucket) Reset() {
 	*x = Charges_Bucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +2903,7 @@ func (x *Charges_Bucket) String() string {
 func (*Charges_Bucket) ProtoMessage() {}
 
 func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2882,7 +2944,7 @@ type Charges_Shard struct {
 
 func (x *Charges_Shard) Reset() {
 	*x = Charges_Shard{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2894,7 +2956,7 @@ func (x *Charges_Shard) String() string {
 func (*Charges_Shard) ProtoMessage() {}
 
 func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3042,7 +3104,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\x9b\x10\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xc8\x10\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -3079,7 +3141,8 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	" \x01(\tH\x00R\n" +
 	"giveUpZone\x12\x1e\n" +
 	"\tset_audit\x18\xa2\f \x01(\tH\x00R\bsetAudit\x12$\n" +
-	"\raudited_since\x18\xa3\f \x01(\x04R\fauditedSince\x12*\n" +
+	"\raudited_since\x18\xa3\f \x01(\x04R\fauditedSince\x12+\n" +
+	"\x05basis\x18\xce\t \x01(\v2\x14.quarry.roster.BasisR\x05basis\x12*\n" +
 	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
 	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x12*\n" +
 	"\x10spares_pipelines\x18\x8a\n" +
@@ -3174,7 +3237,10 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\x05bytes\x18\xe9\a \x01(\x03R\x05bytes\x1aZ\n" +
 	"\x05Shard\x12\x17\n" +
 	"\x06number\x18\xe8\a \x01(\rR\x06number\x128\n" +
-	"\abuckets\x18\xe9\a \x03(\v2\x1d.quarry.roster.Charges.BucketR\abuckets*l\n" +
+	"\abuckets\x18\xe9\a \x03(\v2\x1d.quarry.roster.Charges.BucketR\abuckets\"O\n" +
+	"\x05Basis\x12*\n" +
+	"\x11drains_changed_at\x18\x01 \x01(\x04R\x0fdrainsChangedAt\x12\x1a\n" +
+	"\breplicas\x18\x02 \x01(\x05R\breplicas*l\n" +
 	"\x04Disk\x12\r\n" +
 	"\tDISK_FINE\x10\x00\x12\r\n" +
 	"\tDISK_FULL\x10\x01\x12\x0f\n" +
@@ -3209,7 +3275,7 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),                    // 0: quarry.roster.Disk
 	(Right)(0),                   // 1: quarry.roster.Right
@@ -3239,11 +3305,12 @@ var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(*Move)(nil),                 // 25: quarry.roster.Move
 	(*Progress)(nil),             // 26: quarry.roster.Progress
 	(*Charges)(nil),              // 27: quarry.roster.Charges
-	(*SetZones_Rack)(nil),        // 28: quarry.roster.SetZones.Rack
-	(*Charges_Bucket)(nil),       // 29: quarry.roster.Charges.Bucket
-	(*Charges_Shard)(nil),        // 30: quarry.roster.Charges.Shard
-	(*entry.RuleSet)(nil),        // 31: quarry.entry.RuleSet
-	(*entry.BucketSettings)(nil), // 32: quarry.entry.BucketSettings
+	(*Basis)(nil),                // 28: quarry.roster.Basis
+	(*SetZones_Rack)(nil),        // 29: quarry.roster.SetZones.Rack
+	(*Charges_Bucket)(nil),       // 30: quarry.roster.Charges.Bucket
+	(*Charges_Shard)(nil),        // 31: quarry.roster.Charges.Shard
+	(*entry.RuleSet)(nil),        // 32: quarry.entry.RuleSet
+	(*entry.BucketSettings)(nil), // 33: quarry.entry.BucketSettings
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	9,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
@@ -3252,7 +3319,7 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	7,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
 	10, // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
 	5,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	31, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	32, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
 	12, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
 	16, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
 	18, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
@@ -3281,22 +3348,23 @@ var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
 	16, // 32: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
 	9,  // 33: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
 	15, // 34: quarry.roster.Command.set_zones:type_name -> quarry.roster.SetZones
-	21, // 35: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	28, // 36: quarry.roster.SetZones.racks:type_name -> quarry.roster.SetZones.Rack
-	17, // 37: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
-	3,  // 38: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 39: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 40: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	31, // 41: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	32, // 42: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
-	25, // 43: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	30, // 44: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
-	29, // 45: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	28, // 35: quarry.roster.Command.basis:type_name -> quarry.roster.Basis
+	21, // 36: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	29, // 37: quarry.roster.SetZones.racks:type_name -> quarry.roster.SetZones.Rack
+	17, // 38: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
+	3,  // 39: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 40: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 41: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	32, // 42: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	33, // 43: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
+	25, // 44: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	31, // 45: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
+	30, // 46: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -3339,7 +3407,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -122,18 +122,43 @@ func (r *Roster) countZone(zone string) (count zoneCount) {
 	return count
 }
 
-// lacksMany reports whether more of a zone is down than failed disks would explain: over two stores, and over a quarter.
-func (c zoneCount) lacksMany() bool { return c.down > 2 && 3*c.down > c.up }
+// lacksMany reports whether a zone that was away is not back yet, which takes most of its stores.
+func (r *Roster) lacksMany(c zoneCount) bool {
+	if !r.Allows(protocol.MostOfAZone) {
+		return c.down > 2 && 3*c.down > c.up
+	}
+	return c.down >= c.up
+}
 
 func (r *Roster) isAway(zone string) bool {
 	count := r.countZone(zone)
-	return count.down > 0 && count.up == 0 || count.awaited > 0 && count.lacksMany()
+	return count.down > 0 && count.up == 0 || count.awaited > 0 && r.lacksMany(count)
+}
+
+// endLoss has a lost zone count again once most of its stores are up. The others are then dead disks like any. The nodes must have been cloned.
+func (r *Roster) endLoss(zone string) {
+	givenUp := func(n *Node) bool { return n.isStoreIn(zone) && n.InService() && n.GivenUp }
+	if !r.Allows(protocol.MostOfAZone) || !IsLost(r.Nodes, zone) {
+		return
+	}
+	count := r.countZone(zone)
+	for _, n := range r.Nodes {
+		if givenUp(n) {
+			count.down++
+		}
+	}
+	for i, n := range r.Nodes {
+		if givenUp(n) && !r.lacksMany(count) {
+			r.Nodes[i] = n.CloneVT()
+			r.Nodes[i].GivenUp = false
+		}
+	}
 }
 
 // markAwaited keeps the wait for a zone going when its first stores return. If those had to take all that the others hold,
 // they would fill up, and the stripes would be repacked for want of stores. The nodes must have been cloned.
 func (r *Roster) markAwaited(zone string, wasAway bool) {
-	waits := wasAway && r.countZone(zone).lacksMany()
+	waits := wasAway && r.lacksMany(r.countZone(zone))
 	for i, n := range r.Nodes {
 		if awaited := waits && n.Down && n.Stays(); n.isStoreIn(zone) && n.Awaited != awaited {
 			r.Nodes[i] = n.CloneVT()

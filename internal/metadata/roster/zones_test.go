@@ -95,22 +95,32 @@ func TestAZoneIsAwaitedUntilItIsGivenUp(t *testing.T) {
 	step("s1", true, 2)
 }
 
-// The model knows only the history of one zone of twelve stores.
 func TestAZoneIsAwayUntilMostOfItIsBack(t *testing.T) {
-	const stores = 12
+	for _, stores := range []int{2, 3, 4, 7, 12} {
+		followZone(t, protocol.MostOfAZone, stores, func(down int) bool { return down >= stores-down })
+	}
+}
+
+func TestOldLogsEndTheWaitForAZoneAsTheyDid(t *testing.T) {
+	followZone(t, protocol.MostOfAZone-1, 12, func(down int) bool { return down > 12/4 })
+}
+
+// followZone's model knows only the history of one zone's stores.
+func followZone(t *testing.T, version uint32, stores int, tooMany func(down int) bool) {
 	var cluster config.Cluster
 	for i := range stores + 2 {
 		zone := string("bca"[min(i, 2)])
 		cluster.Founders = append(cluster.Founders, config.Founder{ID: uint64(i + 1), Name: fmt.Sprint("s", i), Role: config.Store, Rack: zone, Zone: zone})
 	}
 	r, random, down, away, partly := Founding(cluster), rand.New(rand.NewPCG(1, 1)), map[string]bool{}, false, 0
-	for step := range 20_000 {
+	r.ClusterVersion = version
+	for step := range 10_000 {
 		n := r.Node(fmt.Sprint("s", 2+random.IntN(stores))).CloneVT()
 		n.Down, n.Awaited = random.IntN(10) < []int{9, 2}[step/60%2], random.IntN(2) == 0 // Its own word counts for nothing.
 		if down[n.Name] = true; !n.Down {
 			delete(down, n.Name)
 		}
-		r, away = r.Apply(&Command{Kind: &Command_Node{Node: n}}), len(down) == stores || away && len(down) > stores/4
+		r, away = r.Apply(&Command{Kind: &Command_Node{Node: n}}), len(down) == stores || away && tooMany(len(down))
 		if away && len(down) < stores {
 			partly++
 		}
@@ -120,5 +130,25 @@ func TestAZoneIsAwayUntilMostOfItIsBack(t *testing.T) {
 	}
 	if partly == 0 {
 		t.Error("the zone was never partly back")
+	}
+}
+
+func TestALostZoneOfThreeCountsAgainWithTwo(t *testing.T) {
+	r := sixStores().Apply(zonesOf("aaabbc"))
+	r.ClusterVersion = protocol.MostOfAZone
+	report := func(down bool, names ...string) {
+		for _, name := range names {
+			n := r.Node(name).CloneVT()
+			n.Down = down
+			r = r.Apply(&Command{Kind: &Command_Node{Node: n}})
+		}
+	}
+	report(true, "s0", "s1", "s2")
+	r = r.Apply(&Command{Kind: &Command_GiveUpZone{GiveUpZone: "a"}})
+	if report(false, "s0"); !IsLost(r.Nodes, "a") {
+		t.Error("one store has brought the zone back")
+	}
+	if report(false, "s1"); IsLost(r.Nodes, "a") || len(r.AwayZones()) > 0 {
+		t.Errorf("two stores have not: %v", r.Nodes)
 	}
 }

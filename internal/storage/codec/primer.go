@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"sync"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/storage/codec/primed"
@@ -27,6 +28,9 @@ const (
 	offsetAt, lengthAt, hashAt = 1, 5, 7
 	primedHeaderBytes          = hashAt + PrimerHashBytes
 )
+
+// PrimerLife is how long after the first of its sample's records a primer may be used.
+const PrimerLife = 20 * time.Second
 
 // PrimerHash identifies a primer, in whichever slab it lies.
 type PrimerHash [PrimerHashBytes]byte

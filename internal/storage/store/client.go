@@ -123,6 +123,11 @@ func (c Client) Delete(ctx context.Context, address string, ids []*CopyID) error
 	return c.call(ctx, address, deleteRoute, request, &Ack{})
 }
 
+// Purge succeeds once a store has deleted all that no record wants. It needs protocol.ConfirmedReclaims.
+func (c Client) Purge(ctx context.Context, address string) error {
+	return c.call(ctx, address, purgeRoute, &PurgeRequest{}, &Ack{})
+}
+
 // Stat describes up to MaxCopies copies, in the order asked.
 func (c Client) Stat(ctx context.Context, address string, ids []*CopyID) ([]*CopyInfo, error) {
 	var response CopyInfoList

@@ -60,6 +60,7 @@ var (
 	reachRoute           = rpc.Route{Name: "store.Reach"}
 	listRoute            = rpc.Route{Name: "store.List", Class: rpc.Bulk}
 	verifyRoute          = rpc.Route{Name: "store.Verify", Class: rpc.Bulk}
+	purgeRoute           = rpc.Route{Name: "store.Purge", Class: rpc.Bulk}
 	fetchRoute           = rpc.Route{Name: "store.Fetch", Class: rpc.Bulk}
 
 	seenRoute    = rpc.Route{Name: "store.Seen"}

@@ -1126,6 +1126,43 @@ func (x *ListRequest) GetLimit() int32 {
 	return 0
 }
 
+// PurgeRequest has a store delete all that no record wants, now. It needs protocol.ConfirmedReclaims.
+type PurgeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeRequest) Reset() {
+	*x = PurgeRequest{}
+	mi := &file_internal_storage_store_store_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeRequest) ProtoMessage() {}
+
+func (x *PurgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_storage_store_store_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeRequest.ProtoReflect.Descriptor instead.
+func (*PurgeRequest) Descriptor() ([]byte, []int) {
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{14}
+}
+
 // InventoryDigestRequest asks what a store has of one shard's slabs.
 type InventoryDigestRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1136,7 +1173,7 @@ type InventoryDigestRequest struct {
 
 func (x *InventoryDigestRequest) Reset() {
 	*x = InventoryDigestRequest{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[14]
+	mi := &file_internal_storage_store_store_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1148,7 +1185,7 @@ func (x *InventoryDigestRequest) String() string {
 func (*InventoryDigestRequest) ProtoMessage() {}
 
 func (x *InventoryDigestRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[14]
+	mi := &file_internal_storage_store_store_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1161,7 +1198,7 @@ func (x *InventoryDigestRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigestRequest.ProtoReflect.Descriptor instead.
 func (*InventoryDigestRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{14}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *InventoryDigestRequest) GetShard() uint32 {
@@ -1187,7 +1224,7 @@ type InventoryDigestResponse struct {
 
 func (x *InventoryDigestResponse) Reset() {
 	*x = InventoryDigestResponse{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[15]
+	mi := &file_internal_storage_store_store_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1199,7 +1236,7 @@ func (x *InventoryDigestResponse) String() string {
 func (*InventoryDigestResponse) ProtoMessage() {}
 
 func (x *InventoryDigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[15]
+	mi := &file_internal_storage_store_store_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1212,7 +1249,7 @@ func (x *InventoryDigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigestResponse.ProtoReflect.Descriptor instead.
 func (*InventoryDigestResponse) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{15}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *InventoryDigestResponse) GetRefusal() Refusal {
@@ -1264,7 +1301,7 @@ type GrantRequest struct {
 
 func (x *GrantRequest) Reset() {
 	*x = GrantRequest{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[16]
+	mi := &file_internal_storage_store_store_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1276,7 +1313,7 @@ func (x *GrantRequest) String() string {
 func (*GrantRequest) ProtoMessage() {}
 
 func (x *GrantRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[16]
+	mi := &file_internal_storage_store_store_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1289,7 +1326,7 @@ func (x *GrantRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GrantRequest.ProtoReflect.Descriptor instead.
 func (*GrantRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{16}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GrantRequest) GetId() *CopyID {
@@ -1323,7 +1360,7 @@ type ProgressRequest struct {
 
 func (x *ProgressRequest) Reset() {
 	*x = ProgressRequest{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[17]
+	mi := &file_internal_storage_store_store_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1372,7 @@ func (x *ProgressRequest) String() string {
 func (*ProgressRequest) ProtoMessage() {}
 
 func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[17]
+	mi := &file_internal_storage_store_store_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1385,7 @@ func (x *ProgressRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressRequest.ProtoReflect.Descriptor instead.
 func (*ProgressRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{17}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProgressRequest) GetId() *CopyID {
@@ -1369,7 +1406,7 @@ type ProgressResponse struct {
 
 func (x *ProgressResponse) Reset() {
 	*x = ProgressResponse{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[18]
+	mi := &file_internal_storage_store_store_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1418,7 @@ func (x *ProgressResponse) String() string {
 func (*ProgressResponse) ProtoMessage() {}
 
 func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[18]
+	mi := &file_internal_storage_store_store_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1431,7 @@ func (x *ProgressResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProgressResponse.ProtoReflect.Descriptor instead.
 func (*ProgressResponse) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{18}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProgressResponse) GetSteps() uint64 {
@@ -1416,7 +1453,7 @@ type FindRequest struct {
 
 func (x *FindRequest) Reset() {
 	*x = FindRequest{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[19]
+	mi := &file_internal_storage_store_store_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1465,7 @@ func (x *FindRequest) String() string {
 func (*FindRequest) ProtoMessage() {}
 
 func (x *FindRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[19]
+	mi := &file_internal_storage_store_store_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1478,7 @@ func (x *FindRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindRequest.ProtoReflect.Descriptor instead.
 func (*FindRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{19}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *FindRequest) GetSlabs() []uint64 {
@@ -1469,7 +1506,7 @@ type ReachRequest struct {
 
 func (x *ReachRequest) Reset() {
 	*x = ReachRequest{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[20]
+	mi := &file_internal_storage_store_store_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1518,7 @@ func (x *ReachRequest) String() string {
 func (*ReachRequest) ProtoMessage() {}
 
 func (x *ReachRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[20]
+	mi := &file_internal_storage_store_store_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1531,7 @@ func (x *ReachRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachRequest.ProtoReflect.Descriptor instead.
 func (*ReachRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{20}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReachRequest) GetAddress() string {
@@ -1513,7 +1550,7 @@ type ReachResponse struct {
 
 func (x *ReachResponse) Reset() {
 	*x = ReachResponse{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[21]
+	mi := &file_internal_storage_store_store_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1562,7 @@ func (x *ReachResponse) String() string {
 func (*ReachResponse) ProtoMessage() {}
 
 func (x *ReachResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[21]
+	mi := &file_internal_storage_store_store_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1575,7 @@ func (x *ReachResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReachResponse.ProtoReflect.Descriptor instead.
 func (*ReachResponse) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{21}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReachResponse) GetAnswered() bool {
@@ -1559,7 +1596,7 @@ type SeenRequest struct {
 
 func (x *SeenRequest) Reset() {
 	*x = SeenRequest{}
-	mi := &file_internal_storage_store_store_proto_msgTypes[22]
+	mi := &file_internal_storage_store_store_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1608,7 @@ func (x *SeenRequest) String() string {
 func (*SeenRequest) ProtoMessage() {}
 
 func (x *SeenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_storage_store_store_proto_msgTypes[22]
+	mi := &file_internal_storage_store_store_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1621,7 @@ func (x *SeenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SeenRequest.ProtoReflect.Descriptor instead.
 func (*SeenRequest) Descriptor() ([]byte, []int) {
-	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{22}
+	return file_internal_storage_store_store_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SeenRequest) GetGroups() []uint32 {
@@ -1670,7 +1707,8 @@ const file_internal_storage_store_store_proto_rawDesc = "" +
 	"\x06copies\x18\x02 \x03(\v2\x16.quarry.store.CopyInfoR\x06copies\"O\n" +
 	"\vListRequest\x12*\n" +
 	"\x05after\x18\x01 \x01(\v2\x14.quarry.store.CopyIDR\x05after\x12\x14\n" +
-	"\x05limit\x18\x02 \x01(\x05R\x05limit\".\n" +
+	"\x05limit\x18\x02 \x01(\x05R\x05limit\"\x0e\n" +
+	"\fPurgeRequest\".\n" +
 	"\x16InventoryDigestRequest\x12\x14\n" +
 	"\x05shard\x18\x01 \x01(\rR\x05shard\"\xcf\x01\n" +
 	"\x17InventoryDigestResponse\x12/\n" +
@@ -1734,7 +1772,7 @@ func file_internal_storage_store_store_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_storage_store_store_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_storage_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_internal_storage_store_store_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_storage_store_store_proto_goTypes = []any{
 	(Refusal)(0),                    // 0: quarry.store.Refusal
 	(Durability)(0),                 // 1: quarry.store.Durability
@@ -1753,16 +1791,17 @@ var file_internal_storage_store_store_proto_goTypes = []any{
 	(*CopyInfo)(nil),                // 14: quarry.store.CopyInfo
 	(*CopyInfoList)(nil),            // 15: quarry.store.CopyInfoList
 	(*ListRequest)(nil),             // 16: quarry.store.ListRequest
-	(*InventoryDigestRequest)(nil),  // 17: quarry.store.InventoryDigestRequest
-	(*InventoryDigestResponse)(nil), // 18: quarry.store.InventoryDigestResponse
-	(*GrantRequest)(nil),            // 19: quarry.store.GrantRequest
-	(*ProgressRequest)(nil),         // 20: quarry.store.ProgressRequest
-	(*ProgressResponse)(nil),        // 21: quarry.store.ProgressResponse
-	(*FindRequest)(nil),             // 22: quarry.store.FindRequest
-	(*ReachRequest)(nil),            // 23: quarry.store.ReachRequest
-	(*ReachResponse)(nil),           // 24: quarry.store.ReachResponse
-	(*SeenRequest)(nil),             // 25: quarry.store.SeenRequest
-	(entry.Code)(0),                 // 26: quarry.entry.Code
+	(*PurgeRequest)(nil),            // 17: quarry.store.PurgeRequest
+	(*InventoryDigestRequest)(nil),  // 18: quarry.store.InventoryDigestRequest
+	(*InventoryDigestResponse)(nil), // 19: quarry.store.InventoryDigestResponse
+	(*GrantRequest)(nil),            // 20: quarry.store.GrantRequest
+	(*ProgressRequest)(nil),         // 21: quarry.store.ProgressRequest
+	(*ProgressResponse)(nil),        // 22: quarry.store.ProgressResponse
+	(*FindRequest)(nil),             // 23: quarry.store.FindRequest
+	(*ReachRequest)(nil),            // 24: quarry.store.ReachRequest
+	(*ReachResponse)(nil),           // 25: quarry.store.ReachResponse
+	(*SeenRequest)(nil),             // 26: quarry.store.SeenRequest
+	(entry.Code)(0),                 // 27: quarry.entry.Code
 }
 var file_internal_storage_store_store_proto_depIdxs = []int32{
 	4,  // 0: quarry.store.Shape.gaps:type_name -> quarry.store.Span
@@ -1777,7 +1816,7 @@ var file_internal_storage_store_store_proto_depIdxs = []int32{
 	3,  // 9: quarry.store.FetchRequest.id:type_name -> quarry.store.CopyID
 	5,  // 10: quarry.store.FetchRequest.shape:type_name -> quarry.store.Shape
 	11, // 11: quarry.store.FetchRequest.sources:type_name -> quarry.store.Source
-	26, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
+	27, // 12: quarry.store.FetchRequest.code:type_name -> quarry.entry.Code
 	3,  // 13: quarry.store.CopyList.ids:type_name -> quarry.store.CopyID
 	3,  // 14: quarry.store.CopyInfo.id:type_name -> quarry.store.CopyID
 	0,  // 15: quarry.store.CopyInfoList.refusal:type_name -> quarry.store.Refusal
@@ -1799,14 +1838,14 @@ func file_internal_storage_store_store_proto_init() {
 	if File_internal_storage_store_store_proto != nil {
 		return
 	}
-	file_internal_storage_store_store_proto_msgTypes[16].OneofWrappers = []any{}
+	file_internal_storage_store_store_proto_msgTypes[17].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_storage_store_store_proto_rawDesc), len(file_internal_storage_store_store_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
