@@ -63,6 +63,8 @@ type groupTime struct {
 	toldNanos int64
 	// setBack is set from when that has fallen until this node has put it into a stamp.
 	setBack bool
+	// leaderLacksIt is set if the last heartbeat has not had the time.
+	leaderLacksIt bool
 }
 
 func (t groupTime) fellTo(offsetNanos int64) bool {
@@ -139,10 +141,10 @@ func (c *clocks) sign(e *Envelope, to uint64) {
 	}
 	elapsed := time.Duration(e.ElapsedNanos) + c.stoodStill
 	for _, m := range e.Messages {
-		if m.kind() != raftpb.MsgHeartbeat {
+		if m.kind() != raftpb.MsgHeartbeat && m.kind() != raftpb.MsgHeartbeatResp || c.doubtSince != 0 {
 			continue
 		}
-		if agreed := c.groups[m.Group]; elapsed < agreed.passOnUntil && c.doubtSince == 0 {
+		if agreed := c.groups[m.Group]; m.kind() == raftpb.MsgHeartbeat && elapsed < agreed.passOnUntil || m.kind() == raftpb.MsgHeartbeatResp && agreed.leaderLacksIt {
 			m.AgreedUnixNanos = int64(elapsed) + agreed.offsetNanos
 		}
 	}
@@ -188,23 +190,38 @@ func (c *clocks) hear(e *Envelope) {
 		c.jumpedAt = elapsed
 	}
 	for _, m := range e.Messages {
-		if m.AgreedUnixNanos != 0 && m.Group < maxGroups {
-			c.agreed = c.groups[m.Group].after(m.AgreedUnixNanos, elapsed)
-			c.groups[m.Group] = groupTime{reading: c.agreed, toldNanos: c.agreed.offsetNanos, setBack: c.groups[m.Group].fellTo(c.agreed.offsetNanos)}
+		if m.Group < maxGroups && (m.kind() == raftpb.MsgHeartbeat || m.AgreedUnixNanos != 0) {
+			c.hearAgreed(m, elapsed)
 		}
 	}
 }
 
-// timeOf returns a peer's time. Its clock may have been corrected since it was heard, and two clocks that
-// were ahead in turn must not pass for a majority. So after a long silence, or another clock's jump, it
-// takes the time no further than was agreed, until the peer has been heard again or is evidently down.
-func (c *clocks) timeOf(p *peerClock, agreed reading, elapsed time.Duration) int64 {
-	current := p.heardAt >= c.jumpedAt && elapsed-p.heardAt <= clockMemory
-	down := p.askedAt > p.heardAt && p.askedAt-p.askedSince > clockMemory && elapsed-p.askedAt <= clockMemory
-	if current || down || !agreed.known {
-		return int64(elapsed) + p.offsetNanos
+// hearAgreed takes a group's time from its leader. A leader that has just started takes it from a follower, which tells it when a heartbeat lacks it.
+func (c *clocks) hearAgreed(m *Message, elapsed time.Duration) {
+	t, fromLeader := c.groups[m.Group], m.kind() == raftpb.MsgHeartbeat
+	switch {
+	case m.AgreedUnixNanos == 0 && t.known:
+		t.leaderLacksIt = true
+		c.groups[m.Group] = t
+	case m.AgreedUnixNanos != 0 && (fromLeader || !t.known):
+		c.agreed = t.after(m.AgreedUnixNanos, elapsed)
+		c.groups[m.Group] = groupTime{reading: c.agreed, toldNanos: c.agreed.offsetNanos, setBack: !fromLeader || t.fellTo(c.agreed.offsetNanos)}
 	}
-	return int64(elapsed) + min(p.offsetNanos, agreed.offsetNanos)
+}
+
+// timeOf returns a peer's time. Its clock may have been corrected since it was heard, and two clocks that were ahead in turn
+// must not pass for a majority. So after a long silence, or another clock's jump, it takes the time no further than was agreed.
+// But a peer that is evidently down may also have been the first to be right, so its time may be as late as its last reading.
+func (c *clocks) timeOf(p *peerClock, agreed reading, elapsed time.Duration) (surely, perhaps int64) {
+	last := int64(elapsed) + p.offsetNanos
+	if current := p.heardAt >= c.jumpedAt && elapsed-p.heardAt <= clockMemory; current || !agreed.known {
+		return last, last
+	}
+	surely = min(last, int64(elapsed)+agreed.offsetNanos)
+	if down := p.askedAt > p.heardAt && p.askedAt-p.askedSince > clockMemory && elapsed-p.askedAt <= clockMemory; down {
+		return surely, last
+	}
+	return surely, surely
 }
 
 // tell returns the time by the voters' clocks, in Unix nanoseconds: the latest that a
@@ -212,7 +229,7 @@ func (c *clocks) timeOf(p *peerClock, agreed reading, elapsed time.Duration) int
 // now is zero and latest is as late as it may be. Otherwise the two are the same,
 // unless the nodes' monotonic clocks have parted (see parting.go), or a slow link hides which is right (see slowlink.go).
 func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
-	times := make([]int64, 0, 8)
+	times, lateTimes := make([]int64, 0, 8), make([]int64, 0, 8)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	own, elapsed := c.rt.Now().UnixNano(), c.rt.Elapsed()
@@ -230,9 +247,10 @@ func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 	agreed := c.groups[group].reading
 	for _, node := range voters {
 		if node == c.self {
-			times = append(times, own)
+			times, lateTimes = append(times, own), append(lateTimes, own)
 		} else if p := c.peers[node]; p != nil && p.known {
-			times = append(times, c.timeOf(p, agreed, elapsed))
+			surely, perhaps := c.timeOf(p, agreed, elapsed)
+			times, lateTimes = append(times, surely), append(lateTimes, perhaps)
 		}
 	}
 	majority := len(voters)/2 + 1
@@ -240,6 +258,7 @@ func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 		return 0, math.MaxInt64
 	}
 	slices.Sort(times)
+	slices.Sort(lateTimes)
 	// Clocks that were never heard might side with a slow one or with a fast one.
 	reached, latest := times[len(times)-majority], times[len(voters)-majority]
 	switch {
@@ -255,7 +274,7 @@ func (c *clocks) tell(group uint32, voters []uint64) (now, latest int64) {
 	told := reached - int64(elapsed)
 	c.groups[group] = groupTime{reading: c.agreed, passOnUntil: elapsed + clockMemory, toldNanos: told, setBack: !agreed.known || c.groups[group].fellTo(told)}
 	earliest, latest := c.widen(voters, own, reached, elapsed)
-	if latest = max(latest, c.allowForDelays(voters, own, reached, elapsed)); time.Duration(latest-earliest) > clockTolerance {
+	if latest = max(latest, lateTimes[len(times)-majority], c.allowForDelays(voters, own, reached, elapsed)); time.Duration(latest-earliest) > clockTolerance {
 		return earliest, latest
 	}
 	if time.Duration(own-reached).Abs() <= clockTolerance {

@@ -29,3 +29,18 @@ func TestALeaderPassesTheTimeOn(t *testing.T) {
 		c.checkTime(leader, 0)
 	})
 }
+
+// At no moment is more than one clock wrong.
+func TestADeadNodesWrongClockHelpsNoOtherToMoveTheTime(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		leader := c.settle(c.nodes...)
+		dead, later := c.without(leader)[0], c.without(leader)[1]
+		dead.process.SetSkew(365 * 24 * time.Hour)
+		c.sleep(5 * time.Second)
+		c.crash(dead)
+		c.sleep(time.Minute)
+		later.process.SetSkew(24 * time.Hour)
+		c.sleep(10 * time.Second)
+		c.checkTime(leader, 0)
+	})
+}
