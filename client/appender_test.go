@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"strings"
 	"testing"
@@ -42,5 +43,37 @@ func TestACopyToAnAppenderKeepsItsLinesWholeOrFails(t *testing.T) {
 			t.Errorf("%s: the file is %q, and the error %v", name, got, err)
 		}
 		_ = reader.Close()
+	}
+}
+
+// io.MultiReader has a WriteTo, as bufio and many decoders do, so the appender is given blocks that end anywhere.
+func TestBlocksThatEndWithinALineAreTiedAndBinaryRecordsAreNot(t *testing.T) {
+	ctx, c := t.Context(), connect(t, sharedCluster(t), client.Options{})
+	bucket := freshBucket(t, c)
+	for start, want := range map[string]error{"one\npaid 10": client.ErrPreconditionFailed, "one\n": nil, "\x08\n\x01": nil} {
+		file := c.File(bucket, fmt.Sprintf("%x", start))
+		other := between(func() { must(file.Append(ctx, []byte("other\n"))) })
+		rest := "00 EUR\n"
+		if start[0] < ' ' {
+			rest = start
+		}
+		out := file.Appender(ctx)
+		_, err := io.Copy(struct{ io.Writer }{out}, io.MultiReader(strings.NewReader(start), other, strings.NewReader(rest)))
+		if !errors.Is(err, want) {
+			t.Errorf("behind %q the copy ends with %v", start, err)
+		}
+		must(io.WriteString(out, "the next line\n"))
+	}
+}
+
+func TestAKeyThatOnlyAppendsGoesOnAfterARotationWithinALine(t *testing.T) {
+	ctx, cluster := t.Context(), sharedCluster(t)
+	admin := connect(t, cluster, client.Options{})
+	bucket := freshBucket(t, admin)
+	cluster.Token = must(admin.CreateKey(ctx, "shipper", client.Scope{Right: "append", Buckets: []string{bucket}})).Token
+	rotate := between(func() { must(admin.File(bucket, "log").Rename(ctx, admin.File(bucket, "log.1"))) })
+	source := io.MultiReader(strings.NewReader("working..."), rotate, strings.NewReader("done\n"))
+	if _, err := io.Copy(connect(t, cluster, client.Options{}).File(bucket, "log").Appender(ctx), struct{ io.Reader }{source}); err != nil {
+		t.Fatal(err)
 	}
 }

@@ -71,7 +71,7 @@ func TestOnlyUndecidedAppendsAreRepeated(t *testing.T) {
 	for i, result := range results[1:] {
 		last, refused := errors.AsType[*client.Error](result.Err)
 		if !refused || last.Code != client.ErrPreconditionFailed ||
-			errors.Is(result.Err, client.ErrPreconditionFailed) != (i != 2) || errors.Is(result.Err, client.ErrUnknownOutcome) != (i == 2) {
+			!errors.Is(result.Err, client.ErrPreconditionFailed) || errors.Is(result.Err, client.ErrUnknownOutcome) {
 			t.Errorf("append %d: %v", i+1, result.Err)
 		}
 	}

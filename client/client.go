@@ -125,6 +125,12 @@ func (c *Client) isReady(ctx context.Context, gateway int) bool {
 	return status != 0 && status < http.StatusInternalServerError
 }
 
+func (c *Client) isReadySoon(ctx context.Context, gateway int) bool {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	return c.isReady(ctx, gateway)
+}
+
 // statusOf returns zero without an answer.
 func (c *Client) statusOf(ctx context.Context, gateway int, path string) int {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, c.gateways[gateway]+path, http.NoBody)

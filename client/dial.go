@@ -60,6 +60,8 @@ func (d dialer) secured(ctx context.Context, network, address string) (net.Conn,
 	trust := d.trust.Clone()
 	trust.ServerName, _, _ = net.SplitHostPort(address) // It has just been dialled.
 	secured := tls.Client(conn, trust)
+	ctx, cancel := context.WithTimeout(ctx, defaultStallTimeout) // The transport lets a dial outlive its request.
+	defer cancel()
 	if err := secured.HandshakeContext(ctx); err != nil {
 		_ = conn.Close() // The handshake's failure says more.
 		return nil, err

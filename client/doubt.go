@@ -39,7 +39,11 @@ func (d doubt) qualify(err error) error {
 	}
 	// A malformed request is refused every time. Any other refusal says nothing of the earlier attempts.
 	_, isOfBody := errors.AsType[*sourceError](err) // That may have been read from a cluster, whose refusal is none of this write.
-	if refusal, refused := errors.AsType[*Error](err); refused && !isOfBody && !Temporary(err) && refusal.Code != ErrBadRequest {
+	refusal, refused := errors.AsType[*Error](err)
+	if refused && !isOfBody && refusal.Code == ErrPreconditionFailed { // It binds every attempt with the same key.
+		return err
+	}
+	if refused && !isOfBody && !Temporary(err) && refusal.Code != ErrBadRequest {
 		last := *refusal
 		last.inconclusive = true
 		err = &last

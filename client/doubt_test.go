@@ -77,7 +77,7 @@ func TestAnUploadThatNeverLeftWholeIsRepeatedAtAnyAge(t *testing.T) {
 
 func TestARefusalAfterSilenceDoesNotPassForARefusal(t *testing.T) {
 	t.Parallel()
-	for code, status := range map[client.Code]int{client.ErrNotFound: 404, client.ErrExists: 409, client.ErrPreconditionFailed: 412} {
+	for code, status := range map[client.Code]int{client.ErrNotFound: 404, client.ErrExists: 409} {
 		for _, warm := range [][]http.HandlerFunc{nil, {accept}} {
 			file := script(t, append(warm, hangUp, refuse(status, code, ""))...).file(t, client.Options{})
 			if warm != nil {
@@ -91,6 +91,19 @@ func TestARefusalAfterSilenceDoesNotPassForARefusal(t *testing.T) {
 				t.Errorf("%s is not named by %v", code, err)
 			}
 		}
+	}
+}
+
+func TestAFailedConditionEndsTheDoubt(t *testing.T) {
+	t.Parallel()
+	afterSilence := func() client.File {
+		return script(t, hangUp, refuse(412, client.ErrPreconditionFailed, "")).file(t, client.Options{})
+	}
+	_, putErr := afterSilence().Put(t.Context(), strings.NewReader(""), client.IfAbsent())
+	file := afterSilence()
+	_, linkErr := file.Link(t.Context(), file)
+	if !errors.Is(putErr, client.ErrPreconditionFailed) || !errors.Is(linkErr, fs.ErrExist) || errors.Is(errors.Join(putErr, linkErr), client.ErrUnknownOutcome) {
+		t.Errorf("the put ends with %v, and the link with %v", putErr, linkErr)
 	}
 }
 

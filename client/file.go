@@ -33,7 +33,15 @@ func (f File) Delete(ctx context.Context, options ...WriteOption) error {
 // Link gives the file a second name, which must be free. Content, expiry and
 // tier belong to the file, and so to all of its names.
 func (f File) Link(ctx context.Context, name File, options ...WriteOption) (Info, error) {
-	return f.describe(ctx, f.change(http.MethodPost, "link="+escape(name.String()), options))
+	if len(options) > 0 {
+		return f.describe(ctx, f.change(http.MethodPost, "link="+escape(name.String()), options))
+	}
+	// A failed condition also stops the earlier attempts, so even a repeat's refusal leaves no doubt.
+	info, err := f.Link(ctx, name, IfAbsent())
+	if errors.Is(err, ErrPreconditionFailed) {
+		err = &Error{Status: http.StatusConflict, Code: ErrExists, Message: "the name is taken"}
+	}
+	return info, err
 }
 
 // Rename moves the name atomically, over any file of the new name unless [IfAbsent].

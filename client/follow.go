@@ -157,6 +157,7 @@ func (f *Follower) connectAt(start string) error {
 	}
 	if f.response, f.answer = response, request.answer; response.Header.Get("Content-Type") == framesType {
 		unframe(response)
+		f.answer.watch.expectHeartbeats()
 	}
 	info, err := parseInfo(response.Header)
 	if err == nil && f.began.FileID != "" && (!info.Extends(f.began) || len(f.recent) > 0 && info.Size < f.position) {

@@ -13,8 +13,8 @@ import (
 const (
 	// Up to mostStreams files that have changed lately have a stream each. One that has been idle for streamPatience gives way to a busy one.
 	mostStreams, streamPatience = 256, 5 * time.Second
-	// Of the others, mostCatchingUp are read at once when they have grown. Old lines have readers of their own, so that they hold up no new ones.
-	mostCatchingUp, mostReadingOldLines = 16, 8
+	// Of the others, mostCatchingUp are read at once when they have grown. Old lines and new files have readers of their own, so that neither waits behind the others.
+	mostCatchingUp, mostReadingOldLines, mostStarting = 64, 8, 16
 	// A file that has left the prefix keeps its position and its stream for lingerTime, as its writer may not have noticed.
 	lingerTime = 10 * time.Minute
 	// It takes firstLooks to find the files that are there already, as a listing can miss one that is being renamed.
@@ -39,7 +39,7 @@ func (c *Client) FollowPrefix(ctx context.Context, bucket, prefix string, start 
 		p := &prefixFollower{
 			client: c, bucket: bucket, prefix: prefix, start: start,
 			files: map[string]*followedFile{}, due: map[*followedFile]bool{},
-			events: make(chan followEvent, 64), catchingUp: make(chan struct{}, mostCatchingUp),
+			events: make(chan followEvent, 64), catchingUp: make(chan struct{}, mostCatchingUp), starting: make(chan struct{}, mostStarting),
 		}
 		defer p.running.Wait()
 		defer cancel(nil)
@@ -64,20 +64,21 @@ type followEvent struct {
 
 // prefixFollower has those files read that the prefix's feed names. It spends nothing on the others.
 type prefixFollower struct {
-	client         *Client
-	bucket, prefix string
-	start          func(File, Info) (int64, error)
-	events         chan followEvent
-	catchingUp     chan struct{}
-	running        sync.WaitGroup
+	client               *Client
+	bucket, prefix       string
+	start                func(File, Info) (int64, error)
+	events               chan followEvent
+	catchingUp, starting chan struct{}
+	running              sync.WaitGroup
 
 	// The task that watches has the rest to itself. files are by their ids, and due has those that are being read, or may need to be.
 	files map[string]*followedFile
 	due   map[*followedFile]bool
 	// departed has the files that have left the prefix, in that order.
 	departed []departedFile
-	// cursor is the place in the feed. It is empty while the cluster has none. looks counts those that have ended, and listings those that have begun.
+	// cursor is the place in the feed. It is empty while the cluster has none, and more says that the feed goes on. looks counts those that have ended, and listings those that have begun.
 	cursor          string
+	more            bool
 	looks, listings int
 }
 
@@ -107,7 +108,9 @@ func (p *prefixFollower) watch(ctx context.Context) error {
 		if err := p.look(ctx); err != nil {
 			return err
 		}
-		if pause = max(feedPause, min(2*time.Since(began), listPause)); p.cursor == "" {
+		if pause = max(feedPause, min(2*time.Since(began), listPause)); p.more {
+			pause = 0
+		} else if p.cursor == "" {
 			pause = max(listPause, min(4*time.Since(began), 20*listPause))
 		}
 	}
@@ -122,7 +125,7 @@ func (p *prefixFollower) note(l listedFile) {
 				f.start = orAtEnd(p.start)
 			}
 		}
-		p.files[l.ID] = f
+		p.files[l.ID], f.isNew = f, p.looks >= firstLooks
 	} else if last := f.listed.Load(); !l.Gone && !last.Gone && last.Key == l.Key && last.Size == l.Size && last.RewriteVersion == l.RewriteVersion {
 		f.seenIn = p.listings
 		return
@@ -206,16 +209,20 @@ func (p *prefixFollower) tend(ctx context.Context) {
 		switch l := f.listed.Load(); {
 		case streams < mostStreams && !l.Gone && !f.isLeftOut(l) && (f.mayStream || f.needsReading()):
 			requests, stop := context.WithCancel(ctx)
-			f.stop, f.mayStream, streams = stop, false, streams+1
+			f.stop, f.mayStream, f.isNew, streams = stop, false, false, streams+1
 			p.running.Go(func() {
 				defer stop()
 				f.run(ctx, requests, f.stream)
 			})
 		case f.needsReading():
-			f.stop = nil
+			turns := p.catchingUp
+			if f.isNew {
+				turns = p.starting
+			}
+			f.stop, f.isNew = nil, false
 			p.running.Go(func() {
-				p.catchingUp <- struct{}{}
-				defer func() { <-p.catchingUp }()
+				turns <- struct{}{}
+				defer func() { <-turns }()
 				f.run(ctx, ctx, f.catchUp)
 			})
 		default:

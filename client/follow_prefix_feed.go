@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// feedPause is the time between two questions to a prefix's feed. A cluster before version 11 has none, and is listed with at least listPause between.
+	// feedPause is the time between two questions to a prefix's feed. A cluster that has just restarted from before version 11 has none, and is listed with at least listPause between.
 	feedPause, listPause = 200 * time.Millisecond, 500 * time.Millisecond
 	// There a file counts as gone when goneAfter listings in a row have missed it, as one can during a rename.
 	goneAfter = 4
@@ -40,26 +40,21 @@ func (p *prefixFollower) ask(ctx context.Context, query string) (filesPage, erro
 	return decode[filesPage](ctx, p.client, p.client.File(p.bucket, "").request(http.MethodGet, query+"&prefix="+escape(p.prefix)))
 }
 
-// look notes all that has changed since the last look.
+// look notes a page of what has changed since the last look. Beside many busy files the feed always has more, so it does not wait for its end.
 func (p *prefixFollower) look(ctx context.Context) error {
-	var list, gap bool
-	for more := true; more; {
-		page, err := p.ask(ctx, "changes&after="+p.cursor)
-		if errors.Is(err, ErrBadRequest) && p.cursor == "" { // The gateway has yet to be upgraded.
-			page.List = true
-		} else if err != nil {
-			return err
-		}
-		for _, l := range page.Files {
-			p.note(l)
-		}
-		gap = gap || page.Gap || page.Next == "" && p.cursor != ""
-		p.cursor, more, list = page.Next, page.More, list || page.List
+	page, err := p.ask(ctx, "changes&after="+p.cursor)
+	if err != nil {
+		return err
 	}
+	for _, l := range page.Files {
+		p.note(l)
+	}
+	gap := page.Gap || page.Next == "" && p.cursor != ""
+	p.cursor, p.more = page.Next, page.More
 	if gap && p.looks >= firstLooks {
 		p.send(ctx, followEvent{err: &FileError{p.prefix, errFeedGap}})
 	}
-	if list {
+	if page.List {
 		if err := p.list(ctx); err != nil {
 			return err
 		}
@@ -106,7 +101,7 @@ func (p *prefixFollower) noteMissing(listings int) {
 // keyOf returns the name that a file has now.
 func (p *prefixFollower) keyOf(ctx context.Context, id string) (string, error) {
 	page, err := p.ask(ctx, "list&file="+id)
-	if errors.Is(err, ErrBadRequest) || err == nil && len(page.Files) == 0 {
+	if err == nil && len(page.Files) == 0 {
 		return "", errOutOfSight
 	} else if err != nil {
 		return "", err

@@ -3,6 +3,7 @@ package client
 import (
 	"bytes"
 	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -11,10 +12,14 @@ import (
 	"sync/atomic"
 )
 
-const longestFollowedLine, utf16MarkBytes = 16 << 20, 2
+const longestFollowedLine, markBytes = 16 << 20, 10
 
 // compressedName has the usual names of compressed files.
-var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd|t?bz2|t?xz|lz4|lzma|zip)([._-]\d+)*$`)
+var compressedName = regexp.MustCompile(`(?i)\.(t?gz|gzip|t?zst|zstd|t?bz2|t?xz|lz4|lzma|zip|sz|snappy|parquet)([._-]\d+)*$`)
+
+// compressedStart has the magic numbers of compressed files, in hexadecimal.
+var compressedStart = regexp.MustCompile(`^(1f8b08|28b52ffd|5.2a4d18|fd377a585a00|04224d18|02214c18|ff060000(734e61507059|53327354774f)|82534e4150505900|504b0304|377abcaf271c|` +
+	`4c5a495001|894c5a4f00|1f9d90|5041523115|5d0000|526172211a07|789c|78da|425a68..314159265359)`)
 
 var (
 	errCompressed = errors.New("it is compressed, and is not followed")
@@ -35,6 +40,8 @@ type followedFile struct {
 	// stop is set while the file has a stream. mayStream says that it has changed since it last had one.
 	stop      context.CancelFunc
 	mayStream bool
+	// isNew is set until a file that has come since the start has had a reader.
+	isNew bool
 
 	// While busy is set, the fields below belong to the file's reader.
 	busy atomic.Bool
@@ -51,7 +58,7 @@ type followedFile struct {
 	concluded *listedFile
 	// cutOff says that a stream has lost the file, and leftOut that the version cannot be followed under its name.
 	cutOff, leftOut bool
-	// startChecked says that the version is known to have no byte order mark of UTF-16.
+	// startChecked says that the version is known to begin as text does.
 	startChecked bool
 }
 
@@ -221,21 +228,30 @@ func (f *followedFile) firstOffset(ctx context.Context, out lineSender, file Fil
 	return offset, err
 }
 
-// turnsOutUTF16 takes the next bytes of a file that may be read from further on. Only a zero, which each line in UTF-16 has, makes it
-// look at the file's first bytes, and only once. If those are out of reach, the new lines are still followed.
-func (f *followedFile) turnsOutUTF16(ctx context.Context, data []byte) bool {
+// checkStart takes the next bytes of a file that may be read from further on. Only a zero, which UTF-16 and compressed bytes are full of,
+// makes it look at the file's first bytes, and only once. If those are out of reach, the new lines are still followed.
+func (f *followedFile) checkStart(ctx context.Context, data []byte) error {
 	if f.startChecked || bytes.IndexByte(data, 0) < 0 {
-		return false
+		return nil
 	}
-	start := make([]byte, utf16MarkBytes)
-	version := Info{FileID: f.read.ID, RewriteVersion: f.read.RewriteVersion, Size: utf16MarkBytes}
+	start := make([]byte, min(markBytes, f.read.Size+int64(len(data))))
+	version := Info{FileID: f.read.ID, RewriteVersion: f.read.RewriteVersion, Size: int64(len(start))}
 	_, err := (&Reader{ctx: ctx, file: f.file, info: version}).ReadAt(start, 0)
-	f.startChecked = err != nil || !isUTF16(start)
-	return !f.startChecked
+	if f.startChecked = err != nil || checkText(start) == nil; f.startChecked {
+		return nil
+	}
+	return checkText(start)
 }
 
-func isUTF16(text []byte) bool {
-	return bytes.HasPrefix(text, []byte("\xff\xfe")) || bytes.HasPrefix(text, []byte("\xfe\xff"))
+// checkText says why a file with that start has no lines to follow.
+func checkText(start []byte) error {
+	switch {
+	case bytes.HasPrefix(start, []byte("\xff\xfe")) || bytes.HasPrefix(start, []byte("\xfe\xff")):
+		return errUTF16
+	case compressedStart.MatchString(hex.EncodeToString(start[:min(len(start), markBytes)])):
+		return errCompressed
+	}
+	return nil
 }
 
 // lineSender cuts a file's bytes into lines.
@@ -245,14 +261,17 @@ type lineSender struct {
 }
 
 func (s lineSender) Write(data []byte) (int, error) {
-	if s.turnsOutUTF16(s.ctx, data) {
-		return 0, errUTF16
+	if err := s.checkStart(s.ctx, data); err != nil {
+		s.partial = nil
+		return 0, err
 	}
 	for part := range bytes.Lines(data) {
 		s.partial, s.read.Size = append(s.partial, part...), s.read.Size+int64(len(part))
-		if s.read.Size == int64(len(s.partial)) && isUTF16(s.partial) {
-			s.partial = nil
-			return 0, errUTF16
+		if s.read.Size == int64(len(s.partial)) {
+			if err := checkText(s.partial); err != nil {
+				s.partial, s.read.Size = nil, 0 // Under its next name it is judged again.
+				return 0, err
+			}
 		}
 		if part[len(part)-1] == '\n' || len(s.partial) > longestFollowedLine {
 			s.flush()

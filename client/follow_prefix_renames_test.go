@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,8 +12,10 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/client"
+	"fernhill.example/quarry/internal/base/input"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -36,31 +39,21 @@ func wantLine(t *testing.T, next func() (client.Line, error, bool), want string)
 	}
 }
 
-// withoutFeeds makes a gateway's answer that of one before version 11.
-func withoutFeeds(response *http.Response) (err error) {
-	if query := response.Request.URL.Query(); query.Has("changes") || query.Has("file") {
-		err, response.StatusCode, response.Body = response.Body.Close(), http.StatusBadRequest, http.NoBody
-	}
-	return err
-}
-
 func TestAFileThatTheFirstListingMissesIsNotFollowedFromItsStart(t *testing.T) {
 	cluster := sharedCluster(t)
 	direct := connect(t, cluster, client.Options{})
-	for _, gateway := range []func(*http.Response) error{withoutFeeds, func(*http.Response) error { return nil }} {
-		var listings atomic.Int64
-		bucket := freshBucket(t, direct)
-		log := direct.File(bucket, "log")
-		must(log.Append(t.Context(), []byte("old\n")))
-		c := connect(t, cluster, client.Options{Transport: faultyNetwork{func(response *http.Response) (err error) {
-			if response.Request.URL.Query().Has("list") && response.StatusCode == http.StatusOK && listings.Add(1) == 1 {
-				must(log.Rename(t.Context(), direct.File(bucket, "log.1")))
-				err, response.Body = response.Body.Close(), io.NopCloser(strings.NewReader("{}"))
-			}
-			return errors.Join(err, gateway(response))
-		}}})
-		wantLine(t, followBucket(t, c, bucket), "new")
-	}
+	var listings atomic.Int64
+	bucket := freshBucket(t, direct)
+	log := direct.File(bucket, "log")
+	must(log.Append(t.Context(), []byte("old\n")))
+	c := connect(t, cluster, client.Options{Transport: faultyNetwork{func(response *http.Response) (err error) {
+		if response.Request.URL.Query().Has("list") && response.StatusCode == http.StatusOK && listings.Add(1) == 1 {
+			must(log.Rename(t.Context(), direct.File(bucket, "log.1")))
+			err, response.Body = response.Body.Close(), io.NopCloser(strings.NewReader("{}"))
+		}
+		return err
+	}}})
+	wantLine(t, followBucket(t, c, bucket), "new")
 }
 
 func TestAFileThatWasLeftOutUnderAnotherNameIsFollowedLikeAnyOther(t *testing.T) {
@@ -147,4 +140,39 @@ func TestARotatedCopyIsLeftOutInEachUsualCompression(t *testing.T) {
 			t.Errorf("%s began with %q and %v", key, line.Text, err)
 		}
 	}
+}
+
+func TestACompressedFileIsKnownByItsFirstBytes(t *testing.T) {
+	c := connect(t, sharedCluster(t), client.Options{})
+	for _, start := range []string{"\x1f\x8b\x08\n", "\x28\xb5\x2f\xfd", "\xff\x06\x00\x00sNaPpY", "PAR1\x15", "BZh91AY&SY", "\x50\x2a\x4d\x18\x04\x00\x00\x00\x01\x01"} {
+		bucket := freshBucket(t, c)
+		must(c.File(bucket, "plain").Append(t.Context(), []byte("old\n")))
+		next := followBucket(t, c, bucket)
+		wantLine(t, next, "new")
+		must(c.File(bucket, ".log.gz.Xq3f9A").Put(t.Context(), strings.NewReader(start+"\nbinary\n")))
+		if line, err, _ := next(); err == nil || !strings.Contains(err.Error(), "compressed") || input.Compression([]byte(start)) == "" {
+			t.Errorf("%q is followed as %q and %v", start, line.Text, err)
+		}
+	}
+}
+
+func TestAFeedThatAlwaysHasMoreHoldsUpNoFile(t *testing.T) {
+	cluster := sharedCluster(t)
+	direct := connect(t, cluster, client.Options{})
+	bucket := freshBucket(t, direct)
+	must(direct.File(bucket, "log").Append(t.Context(), []byte("old\n")))
+	next := followBucket(t, connect(t, cluster, client.Options{Transport: faultyNetwork{func(response *http.Response) error {
+		if !response.Request.URL.Query().Has("changes") || response.StatusCode != http.StatusOK {
+			return nil
+		}
+		var page map[string]any
+		err := errors.Join(json.NewDecoder(response.Body).Decode(&page), response.Body.Close())
+		page["more"] = true
+		response.Body = io.NopCloser(bytes.NewReader(must(json.Marshal(page))))
+		time.Sleep(20 * time.Millisecond)
+		return err
+	}}}), bucket)
+	wantLine(t, next, "new")
+	must(direct.File(bucket, "later").Append(t.Context(), []byte("first\n")))
+	wantLine(t, next, "first")
 }

@@ -58,7 +58,7 @@ func (c *Client) Import(ctx context.Context, file Import, open func() io.Reader,
 		return Imported{}, err
 	}
 	head = append(head, '\n')
-	r.query, r.body = "import", payload{int64(len(head)) + file.BodySize(), func() io.Reader { return io.MultiReader(bytes.NewReader(head), open()) }}
+	r.query, r.body = "import", payload{size: int64(len(head)) + file.BodySize(), open: func() io.Reader { return io.MultiReader(bytes.NewReader(head), open()) }}
 	for _, option := range options {
 		option(r)
 	}

@@ -22,10 +22,54 @@ const (
 type payload struct {
 	size int64
 	open func() io.Reader
+	// stream is set if the size is unknown.
+	stream *stream
+}
+
+// rewind ends an attempt's reading, and reports whether the next can have all the bytes.
+func (p payload) rewind() bool { return p.stream == nil || p.stream.rewind() }
+
+// stream is a body whose start is kept. It can be sent again until an attempt has read beyond that.
+type stream struct {
+	start []byte
+	rest  io.Reader
+
+	mu       sync.Mutex
+	attempt  int
+	consumed bool
+}
+
+func (s *stream) rewind() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.attempt++
+	return !s.consumed
+}
+
+func (s *stream) open() io.Reader {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return io.MultiReader(bytes.NewReader(s.start), restOfStream{s, s.attempt})
+}
+
+type restOfStream struct {
+	*stream
+	reader int
+}
+
+func (r restOfStream) Read(into []byte) (int, error) {
+	r.mu.Lock()
+	current := r.reader == r.attempt
+	r.consumed = r.consumed || current
+	r.mu.Unlock()
+	if !current {
+		return 0, io.ErrClosedPipe
+	}
+	return r.rest.Read(into)
 }
 
 func bytesPayload(data []byte) payload {
-	return payload{int64(len(data)), func() io.Reader { return bytes.NewReader(data) }}
+	return payload{size: int64(len(data)), open: func() io.Reader { return bytes.NewReader(data) }}
 }
 
 // lend returns a payload that stops reading the caller's memory or file once takeBack has returned.
@@ -35,7 +79,7 @@ func (p payload) lend() (lent payload, takeBack func()) {
 		return p, func() {}
 	}
 	loan := &loan{}
-	return payload{p.size, func() io.Reader { return lentReader{p.open(), loan} }}, loan.end
+	return payload{size: p.size, open: func() io.Reader { return lentReader{p.open(), loan} }}, loan.end
 }
 
 type loan struct {
@@ -85,12 +129,12 @@ func readerPayload(ctx context.Context, source io.Reader) (payload, error) {
 			}
 		}
 	}
-	stream := io.MultiReader(bytes.NewReader(head), flowing)
-	return payload{unknownSize, func() io.Reader { return stream }}, nil
+	whole := &stream{start: head, rest: flowing}
+	return payload{unknownSize, whole.open, whole}, nil
 }
 
 func sectionPayload(ctx context.Context, file io.ReaderAt, start, size int64) payload {
-	return payload{size, func() io.Reader {
+	return payload{size: size, open: func() io.Reader {
 		switch section := io.NewSectionReader(file, start, size); file.(type) {
 		case *os.File, *bytes.Reader, *strings.Reader: // A file that can seek waits for no peer.
 			return section

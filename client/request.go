@@ -116,6 +116,10 @@ func (c *Client) pickAndAttempt(ctx context.Context, r *request) (*balance.Gatew
 	untrusted := map[int]bool{}
 	for try := 1; ; try++ {
 		gateway, began := c.pick(r), time.Now()
+		if r.body.size == unknownSize && c.repeats && try < len(c.gateways) && !c.isReadySoon(ctx, gateway.Number) { // It may get only one attempt.
+			outcome{signal: silence}.report(gateway, time.Since(began))
+			continue
+		}
 		result := c.attempt(ctx, gateway, r)
 		if _, refused := errors.AsType[*tls.CertificateVerificationError](result.err); !refused || !result.transient {
 			return gateway, began, result
@@ -151,6 +155,9 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 	ctx, watch := startWatchdog(parent, c.options.StallTimeout, func(ctx context.Context) bool { return c.probe(ctx, gateway.Number) }, c.aliveSinceStall.Load)
 	if c.repeats && len(c.gateways) > 1 && (r.slowAnswer || r.small() && r.idempotent()) {
 		watch.alsoAsk(ctx, gateway.Frozen, r.stalls)
+	}
+	if r.slowAnswer && r.quietBody { // A search.
+		watch.expectHeartbeats()
 	}
 	defer func() {
 		next := int64(0)
@@ -197,9 +204,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 	}
 
 	response, err := c.options.Transport.RoundTrip(message)
-	// A stream that has begun to leave cannot be sent again.
 	connected := d.connections.Load() > 0
-	repeatable := r.body.size != unknownSize || !connected
 	if errors.Is(err, io.EOF) { // It must not reach a caller that reads, who would take it for the file's end.
 		err = fmt.Errorf("the connection was closed without an answer: %w", io.ErrUnexpectedEOF)
 	}
@@ -208,7 +213,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 		if parent.Err() != nil || isLocalFailure(err) {
 			return outcome{err: err, inDoubt: connected}
 		}
-		return outcome{err: err, transient: repeatable, inDoubt: connected, signal: silence}
+		return outcome{err: err, transient: r.body.rewind(), inDoubt: connected, signal: silence}
 	}
 	if response.StatusCode >= http.StatusMultipleChoices {
 		refusal := readError(response)
@@ -217,7 +222,7 @@ func (c *Client) exchange(parent context.Context, gateway *balance.Gateway, r *r
 		if !refusal.transient() {
 			return outcome{err: refusal, inDoubt: inDoubt, signal: otherAnswer}
 		}
-		return outcome{err: refusal, transient: repeatable, inDoubt: inDoubt, signal: refusing}
+		return outcome{err: refusal, transient: r.body.rewind(), inDoubt: inDoubt, signal: refusing}
 	}
 	watch.pause()
 	r.answer = &receivedBody{ctx: parent, body: response.Body, gateway: gateway, watch: watch, quiet: r.quietBody}

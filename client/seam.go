@@ -39,7 +39,7 @@ func (s *Seam) Join(ctx context.Context, f File, data []byte, send func(...Write
 // isFollowed reports whether the file that has the line's start has grown since, under whatever name.
 func (s *Seam) isFollowed(ctx context.Context, f File) (bool, error) {
 	page, err := decode[Page](ctx, f.client, f.client.File(f.bucket, "").request(http.MethodGet, "list&file="+s.open.FileID+"&prefix="+escape(f.key)))
-	if errors.Is(err, ErrBadRequest) { // The gateway has yet to be upgraded.
+	if errors.Is(err, ErrForbidden) { // A key that only appends cannot tell. Its line still goes only into an empty file.
 		return false, nil
 	}
 	return len(page.Files) > 0 && page.Files[0].Size > s.open.Size, err

@@ -16,6 +16,8 @@ type VersionStatus struct {
 	// AdoptingNodes and AdoptingShards have yet to follow the cluster's version.
 	AdoptingNodes  []string `json:"adopting_nodes"`
 	AdoptingShards int      `json:"adopting_shards"`
+	// SlidRules have come to count from a file's last write, as the cluster was restarted from before version 11. The finish forgets them.
+	SlidRules []string `json:"slid_rules,omitempty"`
 }
 
 // FinishUpgrade moves the cluster to the newest version that its nodes speak, after which no

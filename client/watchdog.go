@@ -19,6 +19,9 @@ const suspectAgainAfter = 3 * time.Second
 // are then more likely starved than frozen, and a slow request that left at each hiccup would never end.
 const restlessAfter = 2
 
+// missedHeartbeats is three times the pause between those of a follow or a search.
+const missedHeartbeats = 15 * time.Second
+
 // The buffers of sockets and relays hide up to mostBuffered bytes of a body that are still on their way.
 // A link that is merely slow passes on at least leastProgress of them within a timeout.
 const mostBuffered, leastProgress = 8 << 20, 128 << 10
@@ -52,6 +55,8 @@ type watchdog struct {
 	curtailed atomic.Bool
 	// alive stands in for the answer to a probe, which may be queued behind the body.
 	alive func() bool
+	// heartbeats, if set, ends a patient wait whatever the probes say. Behind a balancer, another gateway may be answering those.
+	heartbeats *time.Timer
 }
 
 func startWatchdog(ctx context.Context, timeout time.Duration, probe func(context.Context) bool, alive func() bool) (context.Context, *watchdog) {
@@ -141,6 +146,11 @@ func (w *watchdog) alsoAsk(ctx context.Context, frozen func() bool, stalls int) 
 	w.suspect(balance.SuspectAfter)
 }
 
+// expectHeartbeats must be called before the waits that it is for, and not beside one.
+func (w *watchdog) expectHeartbeats() {
+	w.heartbeats = time.AfterFunc(math.MaxInt64, func() { w.cancel(errStalled) })
+}
+
 func (w *watchdog) suspect(after time.Duration) {
 	if w.suspicion != nil {
 		w.waiting.Store(true)
@@ -153,6 +163,9 @@ func (w *watchdog) pause() {
 		w.waiting.Store(false)
 		w.suspicion.Stop()
 	}
+	if w.heartbeats != nil {
+		w.heartbeats.Stop()
+	}
 	w.patient.Store(false)
 	w.extensions.Store(0)
 	w.pauses.Add(1)
@@ -163,6 +176,9 @@ func (w *watchdog) watchPatiently() {
 	w.patient.Store(true)
 	w.timer.Reset(w.timeout)
 	w.suspect(suspectAgainAfter)
+	if w.heartbeats != nil {
+		w.heartbeats.Reset(max(w.timeout, missedHeartbeats))
+	}
 }
 
 func (w *watchdog) watch() {

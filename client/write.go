@@ -14,7 +14,7 @@ const MaxAppendBytes = 64 << 20
 // Put creates the file, or replaces its whole content atomically. It keeps the
 // file's id and links; expiry and creation time start anew.
 //
-// Content of any size is streamed. Beyond 16 MiB, a Put that fails half way is
+// Content of any size is streamed. A Put that fails after more than 16 MiB have left is
 // repeated only if content is an [io.ReaderAt] that can seek, as a file is.
 func (f File) Put(ctx context.Context, content io.Reader, options ...WriteOption) (Info, error) {
 	reading, endReading := context.WithCancel(ctx)
@@ -32,7 +32,7 @@ func (f File) Put(ctx context.Context, content io.Reader, options ...WriteOption
 // Unless its reader yields exactly size bytes and then [io.EOF], that attempt stores nothing and the Put ends.
 func (f File) PutFrom(ctx context.Context, size int64, open func() io.Reader, options ...WriteOption) (Info, error) {
 	r := f.change(http.MethodPut, "", options)
-	if r.body = (payload{size, open}); size == 0 { // No attempt reads an empty body.
+	if r.body = (payload{size: size, open: open}); size == 0 { // No attempt reads an empty body.
 		if err := expectEnd(open()); err != nil {
 			return Info{}, err
 		}
