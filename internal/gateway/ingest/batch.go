@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/text/encoding"
+
 	"fernhill.example/quarry/internal/base/jsonscan"
 	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/rpc"
@@ -39,6 +41,8 @@ type batch struct {
 	// arrival is the time of records that have none, and undated says that there were such.
 	arrival time.Time
 	undated bool
+	// charset is the one that the request declares, if that is not UTF-8.
+	charset encoding.Encoding
 	// fineTimes is fed only by the protocols whose records have a field for their time.
 	fineTimes fineTimes
 	// identified counts the bulk API's documents that have an id.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"encoding/base64"
 	"encoding/hex"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -40,7 +41,9 @@ type openMessage struct {
 	list *schemaField
 	// unknownName is the last that was skipped, and whose value may have records in it.
 	unknownName []byte
-	hasContent  bool
+	// unknown has the members that were skipped, each behind a comma, for as long as they may be all that it says.
+	unknown    []byte
+	hasContent bool
 }
 
 func (m *openMessage) checkShape() error {
@@ -98,6 +101,9 @@ func (t *transcoder) member(m *openMessage) (more bool) {
 		if value := t.in.Value(); value != nil && !isEmptyList(value) {
 			if len(t.open) == 1 || t.batch.beforeWholeLines || bytes.ContainsAny(value[:1], "[{") && bytes.IndexByte(value, '[') >= 0 && bytes.IndexByte(value, '{') >= 0 {
 				m.unknownName = name
+			}
+			if !m.hasContent && m.keepsUnknown != nil && string(value) != "null" && !t.batch.beforeWholeLines && t.batch.claim(2*(6*len(name)+len(value))) {
+				m.unknown = append(append(appendString(append(m.unknown, ','), name), ':'), value...)
 			}
 			if t.flaw == nil && slices.Contains(recordLists, string(name)) {
 				t.flaw = fmt.Errorf("%s stands at the wrong depth", name)
@@ -170,6 +176,9 @@ func (t *transcoder) endMessage() (more bool) {
 			t.endRecord()
 		}
 	}
+	if t.flaw == nil && !m.hasContent && m.unknown != nil {
+		t.keepUnknown(m)
+	}
 	for i := range lengthBytes {
 		t.out[m.start-lengthBytes+i] |= byte((len(t.out)-m.start)>>(7*i)) & 0x7f
 	}
@@ -178,6 +187,20 @@ func (t *transcoder) endMessage() (more bool) {
 	}
 	t.open = t.open[:len(t.open)-1]
 	return t.next()
+}
+
+// keepUnknown makes a value of a message's unknown members. They stand in place of its content, so to ignore them would lose its text.
+func (t *transcoder) keepUnknown(m *openMessage) {
+	var object bytes.Buffer
+	m.unknown[0] = '{'
+	if t.flaw = json.Compact(&object, bytes.ToValidUTF8(append(m.unknown, '}'), []byte("\ufffd"))); t.flaw != nil {
+		return
+	}
+	field := appendBytesField(nil, valueJSON, object.Bytes())
+	for _, tag := range m.keepsUnknown {
+		field = appendBytesField(nil, tag, field)
+	}
+	t.out = append(t.out, field...)
 }
 
 func (t *transcoder) endRecord() {

@@ -15,6 +15,8 @@ type schema struct {
 	isRecord bool
 	// holdsRecords is set for a resource's or a scope's logs.
 	holdsRecords bool
+	// keepsUnknown is as in waysToAValue.
+	keepsUnknown []uint64
 }
 
 type schemaField struct {
@@ -30,6 +32,11 @@ type schemaField struct {
 // But where one stands in place of a list of records, a success would stand for records that were dropped.
 var contentFields = []protoreflect.Name{"resource_logs", "scope_logs", "log_records", "body", "value", "values"}
 
+// waysToAValue has, for each message that says something by a value, the tags that lead from that value up to the message.
+var waysToAValue = map[protoreflect.Name][]uint64{
+	"AnyValue": {}, "KeyValue": {pairValue}, "LogRecord": {recordBody}, "ArrayValue": {listValues}, "KeyValueList": {pairValue, listValues},
+}
+
 // recordLists hold records. Where one is unknown, a brace is misplaced.
 var recordLists = []string{"resourceLogs", "resource_logs", "scopeLogs", "scope_logs", "logRecords", "log_records"}
 
@@ -43,7 +50,7 @@ func schemaOf(message protoreflect.MessageDescriptor, known map[protoreflect.Ful
 		return s
 	}
 	s := &schema{isRecord: message.Name() == "LogRecord", holdsRecords: message.Name() == "ResourceLogs" || message.Name() == "ScopeLogs"}
-	known[message.FullName()] = s
+	s.keepsUnknown, known[message.FullName()] = waysToAValue[message.Name()], s
 	for i := range message.Fields().Len() {
 		f := message.Fields().Get(i)
 		isContent := message.Name() == "AnyValue" || slices.Contains(contentFields, f.Name())

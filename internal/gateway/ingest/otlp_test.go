@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"encoding/json"
 	"math"
 	"strings"
 	"testing"
@@ -104,10 +105,21 @@ func storedOTLP(t *testing.T, record string) string {
 	return got.files["log"]
 }
 
-func TestAnOTLPRecordIsReadAsIfItsUnknownFieldsWereNotThere(t *testing.T) {
+func TestUnknownFieldsInPlaceOfAValueAreKept(t *testing.T) {
 	for _, record := range []string{
 		`{NEW"eventName":"e"}`, `{"body":{NEW"stringValue":null}}`, `{"attributes":[{NEW"key":"a"}]}`, `{"attributes":[{"key":"a","value":{NEW"intValue":null}}]}`,
 		`{"body":{"arrayValue":{NEW"values":[]}}}`, `{"body":{"kvlistValue":{NEW"values":[]}}}`,
+	} {
+		stored := storedOTLP(t, strings.Replace(record, "NEW", "\"new\": [{\"a\":\n2}], \"text\":\"x\",", 1))
+		if !json.Valid([]byte(stored)) || !strings.Contains(stored, `{"new":[{"a":2}],"text":"x"}`) {
+			t.Errorf("%s is stored as %s", record, stored)
+		}
+	}
+}
+
+func TestUnknownFieldsBesideAValueAreIgnored(t *testing.T) {
+	for _, record := range []string{
+		`{NEW"body":{"intValue":1}}`, `{"body":{NEW"stringValue":"x"}}`, `{"attributes":[{NEW"key":"a","value":{}}]}`, `{"body":{"arrayValue":{NEW"values":[{}]}}}`,
 	} {
 		for _, unknown := range []string{`"new":2,`, `"new":"text",`, `"new":[{"a":[]}],`} {
 			if got, want := storedOTLP(t, strings.Replace(record, "NEW", unknown, 1)), storedOTLP(t, strings.Replace(record, "NEW", "", 1)); got != want {

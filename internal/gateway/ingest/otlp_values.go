@@ -14,6 +14,8 @@ const (
 	valueArray, valueMap, valueBytes              = 5<<3 | asBytes, 6<<3 | asBytes, 7<<3 | asBytes
 	pairKey, pairValue                            = 1<<3 | asBytes, 2<<3 | asBytes
 	listValues                                    = 1<<3 | asBytes
+	// valueJSON is no field of OTLP. Only the transcoder writes it, with JSON that has no line break.
+	valueJSON = 1001<<3 | asBytes
 )
 
 // maxValueDepth bounds the nesting of arrays and maps in an attribute or a body.
@@ -128,7 +130,7 @@ func (d *otlpDecoder) beginValue(line, message []byte) []byte {
 	var value protoReader
 	in := protoReader{rest: message}
 	for in.next() {
-		if in.tag <= valueBytes {
+		if in.tag <= valueBytes || in.tag == valueJSON && !d.report.inProtobuf {
 			value = in
 		}
 	}
@@ -142,6 +144,8 @@ func (d *otlpDecoder) beginValue(line, message []byte) []byte {
 		return appendString(line, value.bytes)
 	case tag == valueBytes && d.fits(len(line)+base64.StdEncoding.EncodedLen(len(value.bytes))):
 		return append(base64.StdEncoding.AppendEncode(append(line, '"'), value.bytes), '"')
+	case tag == valueJSON && d.fits(len(line)+len(value.bytes)):
+		return append(line, value.bytes...)
 	case tag == valueInt:
 		return strconv.AppendInt(line, int64(value.number), 10)
 	case tag == valueBool:

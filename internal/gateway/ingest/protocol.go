@@ -2,11 +2,16 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
+	"mime"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -63,13 +68,14 @@ func (r *Report) firstRejection() string {
 }
 
 // Describe adds the headers that tell of rejections. If all records were rejected, it returns the error with which to answer.
+// The bulk API has an error for each item instead, as its shippers repeat a refused request for ever.
 func (r *Report) Describe(header http.Header) error {
 	if len(r.Rejected) == 0 {
 		return nil
 	}
 	header.Set("Quarry-Rejected", strconv.Itoa(len(r.Rejected)))
 	header.Set("Quarry-First-Rejection", strconv.QuoteToASCII(r.firstRejection()))
-	if r.Stored() > 0 {
+	if r.Stored() > 0 || r.actions != nil {
 		return nil
 	}
 	return fmt.Errorf("%w; %s", ErrAllRejected, r.firstRejection())
@@ -78,13 +84,13 @@ func (r *Report) Describe(header http.Header) error {
 // Answer tells a shipper of a success, in the way that it expects.
 func (p *Protocol) Answer(w http.ResponseWriter, report *Report) error { return p.answer(w, report) }
 
-func (p *Protocol) fill(b *batch, body []byte, contentType, encoding string) error {
+func (p *Protocol) fill(b *batch, body []byte, contentType, compression string) error {
 	mediaType, _, _ := strings.Cut(strings.ToLower(contentType), ";")
-	if p == Loki && encoding == "snappy" && (!strings.Contains(mediaType, "json") || checkJSON(body) == nil) {
-		encoding = "" // Its protobuf always is, and only some clients say so.
+	if p == Loki && compression == "snappy" && (!strings.Contains(mediaType, "json") || checkJSON(body) == nil) {
+		compression = "" // Its protobuf always is, and only some clients say so.
 	}
 	defer b.releaseUnpacked()
-	body, err := b.decompress(body, encoding)
+	body, err := b.decompress(body, compression)
 	if err != nil {
 		return err
 	}
@@ -92,16 +98,33 @@ func (p *Protocol) fill(b *batch, body []byte, contentType, encoding string) err
 	if name := input.Compression(body); name != "" && (p != Loki || name != "zlib") {
 		return fmt.Errorf("%w: the body is compressed with %s: send it plain, or with one of these as its Content-Encoding: %s", files.ErrInvalid, name, Encodings)
 	}
+	if b.charset, err = charsetOf(contentType); err != nil {
+		return err
+	}
 	if err := p.decode(b, body, strings.TrimSpace(mediaType)); err != nil && b.err == nil {
 		return fmt.Errorf("%w: %w", files.ErrInvalid, err)
 	}
 	return b.err
 }
 
-// text returns a body in UTF-8, without a byte order mark.
+// charsetOf returns the encoding that a Content-Type declares, or nil if the body's bytes are to stay as they are.
+func charsetOf(contentType string) (encoding.Encoding, error) {
+	_, parameters, _ := mime.ParseMediaType(contentType) // One that cannot be read declares none.
+	name := strings.ToLower(parameters["charset"])
+	if slices.Contains([]string{"", "utf-8", "utf8", "us-ascii", "ascii", "binary"}, name) {
+		return nil, nil
+	}
+	declared, err := htmlindex.Get(name)
+	if err != nil || declared == encoding.Replacement {
+		return nil, fmt.Errorf("%w: the charset %.40q is not known: send UTF-8", files.ErrUnsupportedEncoding, name)
+	}
+	return declared, nil
+}
+
+// text returns a body in UTF-8, without a byte order mark. Such a mark goes before a declared charset.
 func (b *batch) text(body []byte) []byte {
-	if input.IsUTF16(body) && b.claim(3*len(body)) {
-		body, _, _ = transform.Bytes(unicode.BOMOverride(transform.Nop), body) // It replaces what it cannot read.
+	if (b.charset != nil || input.IsUTF16(body)) && b.claim(3*len(body)) {
+		body, _, _ = transform.Bytes(unicode.BOMOverride(cmp.Or(b.charset, encoding.Nop).NewDecoder()), body) // It replaces what it cannot read.
 	}
 	return bytes.TrimPrefix(body, []byte(byteOrderMark))
 }

@@ -138,6 +138,8 @@ func TestEqualBodiesAreNewLinesUnlessTheirTimesRuleOutChance(t *testing.T) {
 			{"counted-up", []int{1, 2, 3}, 2},
 			{"counted-far-up", []int{999, 1000, 1001, 1002}, 2},
 			{"counted-up-from-a-fine-start", []int{123456789, 123456790, 123456791}, 2},
+			{"one-near-a-millisecond", []int{123000617, 456504711}, 1},
+			{"counted-across-a-half", []int{123499999, 123500000, 123500001}, 2},
 			{"microseconds", []int{123456000, 123457000}, 1},
 			{"nanoseconds", []int{123e6, 123456789, 123456801}, 1},
 		} {
