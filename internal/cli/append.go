@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -108,6 +109,8 @@ func (s *stream) appendTo(name string) error {
 	file, err := fileAt(s.client, name)
 	if err != nil {
 		return err
+	} else if strings.HasSuffix(name, "/") {
+		return usagef("%s is a folder: write %[1]sKEY for a file in it", name)
 	}
 	sent, mostBytes, seam := false, maxPortionBytes, new(client.Seam)
 	send := func(data []byte) {

@@ -3,6 +3,7 @@ package cli
 import (
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -87,10 +88,13 @@ func countUsage(cmd *cobra.Command, c *client.Client, bucket, name string, depth
 			}
 		}
 		for i := range open {
-			open[i].Files, open[i].Bytes = open[i].Files+1, open[i].Bytes+entry.Size
+			open[i].Files, open[i].Bytes = open[i].Files+1, addSizes(open[i].Bytes, entry.Size)
 		}
 	}
 	leave("")
 	done[len(done)-1].Name = bucket + "/" + name
 	return done, nil
 }
+
+// addSizes stops at the largest number, as sparse files can add up to more.
+func addSizes(a, b int64) int64 { return a + min(b, math.MaxInt64-a) }

@@ -53,6 +53,9 @@ func (a *app) changeFile(cmd *cobra.Command, name string, change func(client.Fil
 // giveName runs a change that gives the file of the first name the second.
 func (a *app) giveName(cmd *cobra.Command, names []string, change func(from, to client.File) (client.Info, error)) error {
 	return a.withClient(func(c *client.Client) error {
+		if strings.HasSuffix(names[0], "/") && strings.HasSuffix(names[1], "/") {
+			return usagef("%s is a folder, and this takes single files", names[0])
+		}
 		from, fromErr := fileNamed(cmd.Context(), c, names[0])
 		to, toErr := targetNamed(cmd.Context(), c, names[1], names[0])
 		if err := errors.Join(fromErr, toErr); err != nil {
@@ -94,7 +97,25 @@ func fileNamed(ctx context.Context, c *client.Client, name string) (client.File,
 	if err != nil {
 		return client.File{}, err
 	}
-	return fileAt(c, full)
+	file, err := fileAt(c, full)
+	if err == nil && strings.HasSuffix(full, "/") {
+		err = checkEmptyFolder(ctx, c, full)
+	}
+	return file, err
+}
+
+// checkEmptyFolder refuses a folder's name where one file is meant. The verb would act on the folder's marker, if a mount or an
+// S3 tool has left one, and would pass for having acted on its files. The marker of an empty folder is all there is.
+func checkEmptyFolder(ctx context.Context, c *client.Client, name string) error {
+	bucket, key, _ := strings.Cut(name, "/")
+	for listed, err := range c.ListFolder(ctx, bucket, key) {
+		if err != nil {
+			return fmt.Errorf("%s is a folder's name, and its files cannot be listed: %w", name, err)
+		} else if listed.Key != key {
+			return usagef(`%s is a folder, and this takes single files: name each, as "quarry ls -r %[1]s" lists them. "rm -r" and "sync" take a folder`, name)
+		}
+	}
+	return nil
 }
 
 // targetNamed is fileNamed for where source should go. A bucket, or a name that

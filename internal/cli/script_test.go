@@ -1,6 +1,7 @@
 package cli_test
 
 import (
+	"context"
 	"crypto/rand"
 	"errors"
 	"os"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"fernhill.example/quarry/client"
 	"fernhill.example/quarry/test/testcluster"
 )
 
@@ -26,6 +28,7 @@ func TestMain(m *testing.M) { testcluster.Main(m, shared) }
 //
 //	exits CODE ARG...   runs quarry, again if it met an election, and requires that exit code
 //	await FILE TEXT     waits until a local file contains the text
+//	mark BUCKET/KEY/    stores a folder's marker, as a mount does
 //	remember NAME REGEXP   sets a variable to what the group matches in stdout
 func TestScripts(t *testing.T) {
 	cluster, program := shared.Get(t), testcluster.Binary(t)
@@ -39,7 +42,7 @@ func TestScripts(t *testing.T) {
 			env.Setenv("B", "test-"+strings.ToLower(rand.Text()))
 			return nil
 		},
-		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "await": await, "remember": remember},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){"exits": exits, "await": await, "remember": remember, "mark": mark},
 	})
 }
 
@@ -86,4 +89,13 @@ func remember(ts *testscript.TestScript, _ bool, args []string) {
 		ts.Fatalf("stdout has no %q", args[1])
 	}
 	ts.Setenv(args[0], match[1])
+}
+
+func mark(ts *testscript.TestScript, _ bool, args []string) {
+	c, err := client.Load(filepath.Join(ts.Getenv("QUARRY_CLUSTER"), "cluster.json"))
+	ts.Check(err)
+	defer c.Close()
+	bucket, key, _ := strings.Cut(args[0], "/")
+	_, err = c.File(bucket, key).Put(context.Background(), strings.NewReader(""))
+	ts.Check(err)
 }
