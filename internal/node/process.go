@@ -106,5 +106,7 @@ func Run(ctx context.Context, identity *config.Identity, path string, logger *sl
 		limitGarbage(ctx, n.Runtime, collectorLimit(w.Memory, int64(len(ballast)), c.Role, n.hotImageBytes))
 	})
 	logger.Info("serving", "peers", c.Listen, "http", c.HTTPListen, "release", protocol.Release(), "speaks", n.Speaks)
-	return n.Run(ctx)
+	serving, stop := handlers.readiness.outlast(ctx)
+	defer stop()
+	return n.Run(serving)
 }

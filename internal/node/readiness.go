@@ -8,6 +8,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -15,6 +17,9 @@ const (
 	probeTimeout = 2 * time.Second
 	// probeLife is how long its result is repeated, since anyone may ask for it.
 	probeLife = 250 * time.Millisecond
+	// leaveTime is how long a gateway serves on after it was told to stop, if it was asked for its readiness within askedLately.
+	// A balancer that asks each second, and wants two failures, has left it by then.
+	leaveTime, askedLately = 3 * time.Second, 15 * time.Second
 )
 
 // readiness tells a load balancer whether a gateway can serve. Other nodes have none.
@@ -23,6 +28,7 @@ type readiness struct {
 
 	// failing is set if the last probe has failed. Only one caller then waits for the next.
 	failing atomic.Bool
+	askedAt atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
 	probedAt time.Time
@@ -39,6 +45,7 @@ func (r *readiness) before(ctx context.Context, next http.Handler) http.Handler 
 			next.ServeHTTP(w, request)
 			return
 		}
+		r.askedAt.Store(new(time.Now()))
 		w.Header().Set("Cache-Control", "no-store")
 		if err := r.check(ctx); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
@@ -46,6 +53,19 @@ func (r *readiness) before(ctx context.Context, next http.Handler) http.Handler 
 		}
 		_, _ = io.WriteString(w, "ok\n")
 	})
+}
+
+// outlast returns a context that ends with ctx, or as much later as a load balancer needs to notice that.
+// Until then it would send connections to a closed port, and ffmpeg and browsers repeat nothing.
+func (r *readiness) outlast(ctx context.Context) (context.Context, context.CancelFunc) {
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	context.AfterFunc(ctx, func() {
+		if r != nil && r.askedAt.Load() != nil && time.Since(*r.askedAt.Load()) < askedLately {
+			task.Sleep(serving, task.System(), leaveTime)
+		}
+		stop()
+	})
+	return serving, stop
 }
 
 func (r *readiness) check(running context.Context) error {

@@ -1,8 +1,11 @@
 package api_test
 
 import (
+	"bytes"
 	"fmt"
+	"syscall"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -31,4 +34,19 @@ func TestAGatewayIsReadyOnlyWhileItCanServe(t *testing.T) {
 		node.Restart(t)
 	}
 	await(200)
+}
+
+func TestAStoppingGatewaySaysSoBeforeItClosesItsPorts(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Gateways: 1, Shards: 2})
+	gateway, node := cluster.Gateway(0), cluster.Node("gateway-1")
+	gateway.Do(t, "GET", "/readyz", nil)
+	if err := syscall.Kill(node.PID(), syscall.SIGTERM); err != nil {
+		t.Fatal(err)
+	}
+	for !bytes.Contains(gateway.Do(t, "GET", "/readyz", nil, "Connection: close").Body, []byte("stopping")) {
+		time.Sleep(10 * time.Millisecond)
+	}
+	gateway.Do(t, "GET", "/healthz", nil, "Connection: close").Want(t, 200)
+	node.Stop(t)
 }

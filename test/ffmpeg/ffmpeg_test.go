@@ -80,6 +80,7 @@ func TestAnUploadEqualsWhatFFmpegWritesToAFolder(t *testing.T) {
 		"direct/large":             all + " -hls_time 10",
 		"direct/small":             all + " -hls_time 1",
 		"direct/persistent":        all + " -hls_time 10 -http_persistent 1",
+		"direct/single":            all + " -hls_time 10 -hls_flags single_file",
 		"direct/window":            window,
 		"direct/persistent-window": window + " -http_persistent 1",
 		"direct/dash":              dash,
@@ -97,7 +98,7 @@ func TestAnUploadEqualsWhatFFmpegWritesToAFolder(t *testing.T) {
 // compare tells how the files under a prefix differ from those of a folder.
 func compare(t *testing.T, dir string, cluster *testcluster.Cluster, prefix string) error {
 	written, err := os.ReadDir(dir)
-	if err != nil || len(written) < 4 {
+	if err != nil || len(written) < 4 && !strings.Contains(prefix, "single") {
 		t.Fatalf("ffmpeg wrote %d files: %v", len(written), err)
 	}
 	for _, file := range written {

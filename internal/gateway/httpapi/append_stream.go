@@ -45,8 +45,12 @@ func (x *exchange) appendStream() error {
 		return err
 	}
 	httpserver.AllowPauses(x.r)
-	pieces, committed := newGatherer(), make(chan error, 1)
-	go func() { committed <- pieces.drain(s.ready, s.commit) }()
+	return x.stream(s, newGatherer(), s.commit)
+}
+
+func (x *exchange) stream(s *appendStream, pieces *gatherer, commit func(piece []byte) error) (err error) {
+	committed := make(chan error, 1)
+	go func() { committed <- pieces.drain(s.ready, commit) }()
 	readErr := pieces.fill(x.r.Body, func(bytes int64) error { return httpserver.Reserve(x.r, bytes) })
 	switch err = <-committed; {
 	case err != nil:
@@ -55,7 +59,7 @@ func (x *exchange) appendStream() error {
 	case readErr != nil:
 		err = cmp.Or(x.caller.Revocation(), invalid("the body could not be read: %v", readErr))
 	case s.last == nil:
-		err = s.commit(nil) // Even nothing creates the file.
+		err = commit(nil) // Even nothing creates the file.
 	}
 	if s.last == nil {
 		return err

@@ -23,6 +23,8 @@ type gatherer struct {
 	pending []byte
 	// due is set once a piecePause has passed, full if fill waits for room, and ended once fill or drain has returned.
 	due, full, ended bool
+	// taken counts the bytes that fill has read, and stored those that have been committed.
+	taken, stored int64
 }
 
 func newGatherer() *gatherer {
@@ -53,6 +55,7 @@ func (g *gatherer) fill(body io.Reader, reserve func(bytes int64) error) error {
 				g.pending = append(make([]byte, 0, room), g.pending...)
 			}
 			g.pending, goesOn = append(g.pending, read[:count]...), !g.ended
+			g.taken += int64(count)
 		})
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -87,7 +90,25 @@ func (g *gatherer) drain(ready func(pending []byte) int, commit func(piece []byt
 		if err := commit(piece); err != nil {
 			return err
 		}
+		g.update(func() { g.stored += int64(len(piece)) })
 	}
+}
+
+// flush has what has gathered go without a pause. It returns a function that reports whether that is committed.
+func (g *gatherer) flush() (isStored func() bool) {
+	var taken int64
+	g.update(func() { taken, g.due = g.taken, g.due || len(g.pending) > 0 })
+	return func() bool {
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		return g.stored >= taken
+	}
+}
+
+func (g *gatherer) hasEnded() bool {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.ended
 }
 
 func (g *gatherer) update(change func()) {

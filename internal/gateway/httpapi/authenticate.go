@@ -22,6 +22,8 @@ func (x *exchange) authenticate() (err error) {
 		x.caller, err = x.Keys.ByTicket(ctx, ticket, name)
 	} else if token, given := x.token(); given {
 		x.caller, err = x.Keys.ByToken(ctx, token)
+	} else if x.lender = x.recorders.Borrow(x.r, strings.TrimPrefix(x.r.URL.Path, filesPath)); x.lender != nil {
+		x.caller = x.lender.Key().(*keyring.Key)
 	}
 	if err != nil {
 		return err

@@ -80,6 +80,10 @@ type exchange struct {
 	fromShipper bool
 	// noContent is set once it has been answered with 204.
 	noContent bool
+	// upload is nil unless the request is a recorder's.
+	upload *recording.Upload
+	// lender is the put whose key a recorder's post has borrowed.
+	lender *recording.Upload
 	// audit is nil unless the request may need lines in the audit trail.
 	audit *audit.Request
 }
@@ -149,7 +153,7 @@ func (x *exchange) accept() (route *route, err error) {
 	if route, err = x.findRoute(); err != nil {
 		return nil, err
 	}
-	upload := x.recorders.Enter(x.r, x.caller, x.name)
+	x.upload = x.recorders.Enter(x.r, x.caller, x.name, x.lender)
 	if err := route.allow(x.caller, x.name); err != nil {
 		return route, err
 	}
@@ -159,7 +163,7 @@ func (x *exchange) accept() (route *route, err error) {
 	if err := x.admit(); err != nil {
 		return route, err
 	}
-	if err := upload.Await(); err != nil {
+	if err := x.upload.Await(); err != nil {
 		return route, err
 	}
 	x.nameWrites(route)

@@ -88,9 +88,17 @@ func (x *exchange) put() error {
 	if x.r.ContentLength < 0 || x.r.ContentLength > longestBufferedPut {
 		httpserver.AllowPauses(x.r)
 	}
+	if x.growsWhileItArrives() {
+		return x.putStream()
+	} else if x.lender != nil {
+		return errNoToken
+	}
 	request := x.withBody(catalog.Verb_VERB_PUT)
 	request.KeepMD5 = true
-	return x.create(request)
+	if err := x.create(request); !x.upload.HasLent() {
+		return err
+	}
+	return nil
 }
 
 func (x *exchange) overwrite() (err error) {

@@ -3,6 +3,7 @@ package httpserver
 import (
 	"context"
 	"net/http"
+	"strings"
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
@@ -13,6 +14,22 @@ type Recorder struct{ s *session }
 
 func isRecorders(r *http.Request) bool {
 	return (r.Method == http.MethodPut || r.Method == http.MethodDelete) && hasFFmpegsHeaders(r)
+}
+
+// turnIntoPut does that to a recorder's plain POST of a file. ffmpeg sends that unless it is given -method, and for the one
+// file of -hls_flags single_file even then. It would not notice a refusal.
+func turnIntoPut(r *http.Request) bool {
+	if r.Method != http.MethodPost || r.URL.RawQuery != "" || !strings.HasPrefix(r.URL.Path, "/v1/files/") || !hasFFmpegsHeaders(r) {
+		return false
+	}
+	r.Method = http.MethodPut
+	return true
+}
+
+// WasPosted reports whether a put came as a recorder's POST, which may last as long as its recording.
+func WasPosted(r *http.Request) bool {
+	s := sessionOf(r)
+	return s != nil && s.posted
 }
 
 // RecorderOf returns the connection of a request, if that is a put or a delete with ffmpeg's headers.

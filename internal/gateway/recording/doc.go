@@ -14,7 +14,7 @@
 //     which is all that it does for recorders unasked.
 //   - For pipelines. With "-http_persistent 1", a put may still lie in a socket, or on ffmpeg's machine, when its
 //     delete comes on another connection. So the delete waits until that connection falls silent, or has brought more
-//     than both could hold.
+//     than both could hold, or until a playlist there has ceased to list the file (window.go).
 //   - For the writes that it builds on. Segments do not wait for other names, so many cameras can share an address.
 //
 // Each wait is bounded:

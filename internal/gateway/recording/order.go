@@ -43,11 +43,11 @@ func (u *Upload) poll(signal <-chan struct{}, done func() bool) {
 	}
 }
 
-// awaitStrangers waits until the earlier connections of its address have said what they are for.
+// awaitStrangers waits until the connections of its address before a place have said what they are for.
 // While the gateway has their bytes, the delay is its own. A silent one may be a spare of some client's pool.
-func (u *Upload) awaitStrangers() {
+func (u *Upload) awaitStrangers(before uint64) {
 	asked := time.Now()
-	for _, other := range u.conn.Strangers(u.place) {
+	for _, other := range u.conn.Strangers(before) {
 		u.poll(nil, func() bool {
 			if !other.IsStranger() || other == u.conn {
 				return true
@@ -66,7 +66,7 @@ func (u *Upload) awaitStrangers() {
 func (u *Upload) earlier() (others []*Upload) {
 	u.all.mu.Lock()
 	for _, other := range u.all.uploads[u.recorder] {
-		if other.place < u.place && (other.pipelined || other.name == u.name || u.buildsOn(other) || u.role == playlist && other.role == playlist) {
+		if other.place < u.place && other != u.lender && (other.pipelined || other.name == u.name || u.buildsOn(other) || u.role == playlist && other.role == playlist) {
 			others = append(others, other)
 		}
 	}
@@ -89,7 +89,7 @@ func (u *Upload) awaitEarlier() (passed []*Upload) {
 		}
 	}
 	if len(flows) > 0 {
-		u.awaitInflows(flows)
+		u.awaitInflows(flows, func() bool { return u.hasLeftItsWindow(others) })
 		others, flows = u.earlier(), nil
 	}
 	for _, other := range others {
@@ -103,7 +103,7 @@ func (u *Upload) awaitEarlier() (passed []*Upload) {
 			flows = append(flows, newInflow(other.conn, other, u.arrived.Add(u.patienceWith(other))))
 		}
 	}
-	u.awaitInflows(flows)
+	u.awaitInflows(flows, func() bool { return false })
 	return slices.DeleteFunc(others, func(other *Upload) bool { return isClosed(other.done) })
 }
 
@@ -142,6 +142,20 @@ func (u *Upload) awaitEnd(other *Upload) bool {
 		(isClosed(other.done) || rt.Wait(open, other.done, max(time.Until(other.startedAt.Add(u.all.patience.write)), 1)))
 }
 
+// awaitBytes is awaitEnd for a file that a playlist lists.
+func (u *Upload) awaitBytes(other *Upload) {
+	if u.findsLent(other) || other.lender != nil && !u.findsLent(other.lender) {
+		return // Another upload has the file's bytes.
+	}
+	flush := other.flush.Load()
+	if flush == nil {
+		u.awaitEnd(other)
+		return
+	}
+	isStored, asked := (*flush)(), time.Now()
+	u.poll(other.done, func() bool { return isStored() || isClosed(other.done) || time.Since(asked) > u.all.patience.write })
+}
+
 // inflow is a connection that may still bring what was sent before the write that waits for it.
 type inflow struct {
 	conn httpserver.Recorder
@@ -172,7 +186,8 @@ func (f *inflow) hasSettled(p patience) bool {
 	return used >= f.end || quiet > p.silence || quiet > 0 && now.After(f.until) || now.Sub(f.movedAt) > p.write
 }
 
-func (u *Upload) awaitInflows(flows []*inflow) {
+// awaitInflows returns once all have settled, or needless reports true.
+func (u *Upload) awaitInflows(flows []*inflow, needless func() bool) {
 	for len(flows) > 0 && u.conn.Open().Err() == nil {
 		nearest := flows[0]
 		var signal <-chan struct{}
@@ -180,6 +195,9 @@ func (u *Upload) awaitInflows(flows []*inflow) {
 			signal = nearest.only.done
 		}
 		u.poll(signal, func() bool {
+			if needless() {
+				flows = nil
+			}
 			const mostLooks = 256 // Each is a system call.
 			looked := min(len(flows), mostLooks)
 			unsettled := slices.DeleteFunc(flows[:looked], func(f *inflow) bool { return f.hasSettled(u.all.patience) })

@@ -8,6 +8,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -45,12 +46,18 @@ type Recorders struct {
 	// entered counts the writes.
 	entered  uint64
 	outcomes *simplelru.LRU[uint64, outcome]
+	listings *simplelru.LRU[uint64, listing]
+	lenders  map[uint64]*Upload
 }
 
 // New returns Recorders that have seen no write.
 func New(c Config) *Recorders {
 	outcomes, _ := simplelru.NewLRU[uint64, outcome](keptOutcomes, nil) // It fails only for a size of zero.
-	return &Recorders{config: c, seed: maphash.MakeSeed(), patience: defaultPatience, uploads: map[uint64]map[httpserver.Recorder]*Upload{}, outcomes: outcomes}
+	listings, _ := simplelru.NewLRU[uint64, listing](keptOutcomes, nil)
+	return &Recorders{
+		config: c, seed: maphash.MakeSeed(), patience: defaultPatience, uploads: map[uint64]map[httpserver.Recorder]*Upload{}, outcomes: outcomes, listings: listings,
+		lenders: map[uint64]*Upload{},
+	}
 }
 
 // role is what a write is to its recording.
@@ -95,10 +102,25 @@ type Upload struct {
 	started, done chan struct{}
 	startedAt     time.Time
 	start, finish func()
+
+	// loan is set if it is a put whose key a post may borrow, and lender if it is such a post (loan.go).
+	loan   *loan
+	lender *Upload
+	// listed are the files of a playlist that has been read.
+	listed []string
+	// flush is set if its bytes are stored as they arrive.
+	flush atomic.Pointer[func() (isStored func() bool)]
 }
 
+// IsSegment reports whether it is a recorder's put of anything but a playlist.
+func (u *Upload) IsSegment() bool { return u != nil && u.role == segment }
+
+// Streams says that its bytes are stored as they arrive. A playlist that lists it calls flush, and waits only for the bytes that have come so far.
+func (u *Upload) Streams(flush func() (isStored func() bool)) { u.flush.Store(&flush) }
+
 // Enter gives a request its place, if it is a recorder's. It comes before anything that may refuse the write to a name.
-func (all *Recorders) Enter(r *http.Request, key Key, name string) *Upload {
+// The lender is nil unless the key is borrowed.
+func (all *Recorders) Enter(r *http.Request, key Key, name string, lender *Upload) *Upload {
 	conn, ok := httpserver.RecorderOf(r)
 	if !ok {
 		return nil
@@ -113,6 +135,9 @@ func (all *Recorders) Enter(r *http.Request, key Key, name string) *Upload {
 		close(u.started)
 	})
 	u.finish = sync.OnceFunc(func() { close(u.done) })
+	if u.lender = lender; u.role == segment && r.ContentLength < 0 && !httpserver.WasPosted(r) {
+		u.offerLoan()
+	}
 	all.add(u)
 	conn.AfterRequest(u.end)
 	conn.Identify(u.recorder, u.place)
@@ -152,7 +177,7 @@ func (u *Upload) Await() error {
 	if u == nil {
 		return nil
 	}
-	u.awaitStrangers()
+	u.awaitStrangers(u.place)
 	passed := u.awaitEarlier()
 	var err error
 	switch u.role {
@@ -169,8 +194,13 @@ func (u *Upload) Await() error {
 }
 
 func (u *Upload) end(stored bool) {
-	u.noteOutcome(stored)
-	if u.request = nil; !u.pipelined || u.conn.Open().Err() != nil {
+	if lent := u.decide(false); !lent && (u.lender == nil || u.lender.decide(false)) { // Or a stranger could have playlists refused.
+		u.noteOutcome(stored)
+	}
+	if stored {
+		u.noteListed()
+	}
+	if u.request, u.listed = nil, nil; !u.pipelined || u.conn.Open().Err() != nil {
 		u.all.remove(u.recorder, u.conn)
 	}
 	u.start()

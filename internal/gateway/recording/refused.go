@@ -121,20 +121,20 @@ func (u *Upload) checkPlaylist(passed []*Upload) error {
 		}
 		return nil
 	}
-	if len(passed) == 0 && !u.hasFailed(anyName) {
+	if len(passed) == 0 && !u.hasFailed(anyName) && !u.maySlide() {
 		return nil
 	}
 	text, err := u.readPlaylist()
 	if err != nil {
 		return err
 	}
-	listed := listedFiles(u.name, text)
+	u.listed = listedFiles(u.name, text)
 	for _, other := range passed {
-		if other.role != deletion && other.name != u.name && slices.Contains(listed, other.name) {
-			u.awaitEnd(other)
+		if other.role != deletion && other.name != u.name && slices.Contains(u.listed, other.name) {
+			u.awaitBytes(other)
 		}
 	}
-	for _, name := range listed {
+	for _, name := range u.listed {
 		switch {
 		case !u.isMissing(name):
 		case roleOf(http.MethodPut, name) != playlist:

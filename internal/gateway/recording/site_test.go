@@ -141,7 +141,7 @@ func (s *site) write(r *http.Request) (status int) {
 		return s.step(step, query)
 	}
 	step("key")
-	upload := s.recorders.Enter(r, siteKey(key), name)
+	upload := s.recorders.Enter(r, siteKey(key), name, nil)
 	if httpserver.Admit(r, key, nil) != nil || upload.Await() != nil {
 		return http.StatusServiceUnavailable
 	}

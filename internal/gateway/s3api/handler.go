@@ -147,7 +147,7 @@ func (x *exchange) serve() (operation string, err error) {
 	if err != nil {
 		return "", err
 	}
-	upload := x.recorders.Enter(x.r, x.caller, x.name())
+	upload := x.recorders.Enter(x.r, x.caller, x.name(), nil)
 	if err := route.allow(x.caller, x.bucket, x.key); err != nil {
 		return route.name, err
 	}
