@@ -29,3 +29,17 @@ With an append every 20 ms, one run each:
 | `rclone moveto` | exits with 0, and loses 9 of 25 | 1 of 4 |
 
 Noting every copy of a file that has been appended to would stop those too. It would also refuse, for a day, the cleanup of any log that the same key has once copied, which S3 allows.
+
+## Tools that name no ETag
+
+That last objection fell to a shorter life and a narrower test. A note now says how much of which content a key was served, and lasts an hour. It refuses a delete only if the name leads to appended bytes beyond that.
+
+| option | verdict |
+|---|---|
+| Note only files that have been appended to | It misses an object that was put, and gets its first append during the move |
+| Keep the notes of other files in the gateway's or the leader's memory | No commit, but a second mechanism, which a balancer or an election defeats |
+| Note every read, and wait for the commit | Each first read of a media file would wait for two disks |
+| Note every read, and wait only for a file that has grown | **Chosen.** For another file, its first append and the delete would both have to overtake the note |
+
+Ranges that stop short of the end are the hard case: a tool that has listed an earlier size looks like a program that reads a header. Tools use ranges only beyond S3's smallest part, so under 5 MiB such a read counts as a look at the size that it found.
+A read of the last bytes leaves no note. The notes of a name's 65th and further keys are merged into one that refuses any key's delete of a grown file, so no download is refused for them.

@@ -96,3 +96,40 @@ func TestAMoveHoldsUpNoOtherDeletion(t *testing.T) {
 	b.beginMove()
 	must(other.DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: b.name, Key: new("log")}))(t)
 }
+
+func TestAMoveWithoutAnETagCannotDeleteLinesThatItLacks(t *testing.T) {
+	for name, read := range map[string]func(b bucket, want string){
+		"a download":  func(b bucket, want string) { b.want("log", []byte(want)) },
+		"open ranges": func(b bucket, want string) { b.readRange("2-", nil, want[2:]); b.readRange("0-1", nil, want[:2]) },
+		"a whole copy": func(b bucket, _ string) {
+			wantIn(b.t, b.sendByHand("PUT", "copy", "", "X-Amz-Copy-Source: "+*b.name+"/log"), "200 OK")
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			b := newBucket(t)
+			for i := range 6 { // A renamed log mostly lies in another shard than its name.
+				first := []string{"log", fmt.Sprint(i)}[min(i, 1)]
+				b.native("POST", first+"?append", []byte("one\n")).Want(t, 200)
+				b.native("POST", first+"?rename="+*b.name+"/log", nil).Want(t, 200)
+				read(b, "one\n")
+				b.grow("two\n")
+				b.refused(unread)(b.removeLog(nil))
+				read(b, "one\ntwo\n")
+				must(b.removeLog(nil))(t)
+			}
+		})
+	}
+}
+
+func TestAReadHoldsUpNoDeletionOfWhatHasNotGrown(t *testing.T) {
+	b := newBucket(t)
+	b.put("log", []byte("put"))
+	b.want("log", []byte("put"))
+	b.put("log", []byte("replaced"))
+	must(b.removeLog(nil))(t)
+	b.grow("a log\n")
+	b.readRange("0-0", nil, "a")
+	must(b.removeLog(nil))(t)
+	b.grow("its successor\n")
+	must(b.removeLog(nil))(t)
+}

@@ -28,7 +28,7 @@ var (
 	ErrUnsupportedEncoding = errors.New("unsupported Content-Encoding")
 	ErrEncodedFile         = errors.New("the file is stored with a Content-Encoding, so decoded bytes cannot be appended; to append encoded ones, leave the header out")
 	ErrQuotaExceeded       = errors.New("the bucket has reached its quota: delete files, purge its trash, or have the quota raised")
-	ErrUnread              = errors.New("the object grew while this key was reading it, so deleting it could lose lines: read all of it again in one request, name its ETag in If-Match, or use quarry rm")
+	ErrUnread              = errors.New("the object has lines that this key has not read since it lately fetched it, so deleting it could lose them: read all of it again in one request, name its ETag in If-Match, or use quarry rm")
 	ErrRetained            = errors.New("the file is retained, and can only grow")
 	ErrOverloaded          = flow.ErrOverloaded
 )

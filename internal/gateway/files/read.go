@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"sync/atomic"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
@@ -61,6 +62,8 @@ type Reader struct {
 	ownInUse bool
 	slow     bool
 	unpinning
+	// stopRenewals is set by NoteServed, which a copy calls while another goroutine reads.
+	stopRenewals atomic.Pointer[func()]
 }
 
 // Open starts a read. When it returns, the first bytes are at hand.
@@ -154,6 +157,9 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 
 // Close ends the read, and lets its version's slabs go.
 func (r *Reader) Close() {
+	if stop := r.stopRenewals.Load(); stop != nil {
+		(*stop)()
+	}
 	r.cancel()
 	r.version.close()
 	r.dropStandIns()

@@ -68,7 +68,7 @@ func (ro *router) redirect(ctx context.Context, r *route, result *catalog.Result
 	next := &catalog.Target{Name: r.target.Name, CheckedRevision: r.target.CheckedRevision, Pointer: r.lost}
 	switch result.Outcome {
 	case catalog.Outcome_OUTCOME_ELSEWHERE:
-		next.Pointer = result.Pointer
+		next.Pointer, next.Served = result.Pointer, result.Served
 	case catalog.Outcome_OUTCOME_RETIRED:
 		if r.target.Name == "" || r.lost != nil {
 			return ErrNotFound

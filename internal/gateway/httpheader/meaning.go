@@ -104,3 +104,10 @@ func Fits(header, pattern string) bool {
 	}
 	return len(header) == len(pattern) && strings.EqualFold(header, pattern)
 }
+
+// AsksForPrivacy reports whether a header means that only the owner may read a file. That is so unless the file is public.
+// Clients send bucket-owner-full-control to a bucket that has no ACLs, so that one asks for nothing.
+func AsksForPrivacy(name string, values []string) bool {
+	name, value := strings.ReplaceAll(name, "_", "-"), strings.Join(values, ",")
+	return value != "" && (Fits(name, "x-amz-grant-") || Fits(name, "x-amz-acl") && !strings.EqualFold(value, "bucket-owner-full-control"))
+}

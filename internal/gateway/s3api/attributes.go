@@ -42,6 +42,9 @@ func tierOf(storageClass string) (entry.Tier, error) {
 
 // requestedAttributes returns what the request says about the object that it makes.
 func (x *exchange) requestedAttributes() (*entry.Attributes, entry.Tier, error) {
+	if err := x.checkPrivateWrite(); err != nil {
+		return nil, 0, err
+	}
 	var fields []*entry.Field
 	for name := range x.r.Header {
 		name, value := strings.ToLower(name), x.header(name)

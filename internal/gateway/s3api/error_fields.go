@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/problem"
@@ -81,7 +82,8 @@ func (x *exchange) fail(err error) {
 	}
 	id := header.Get(requestIDHeader)
 	fields = addFields(fields, "BucketName", x.bucket, "Key", x.key, "Resource", x.r.URL.Path, "RequestId", id, "HostId", id)
-	if x.headIsOut() { // Older minio-go, and so "mc mv", takes any body of a 200 for a copy's result, unless it cannot read this as a time.
+	// Older minio-go, and so "mc mv", takes any body of a 200 for a copy's result, unless it cannot read this as a time. Older botocore would crash on it.
+	if x.headIsOut() && strings.Contains(x.r.UserAgent(), "minio-go") {
 		fields = addFields(fields, "LastModified", "never")
 	}
 	if p.Status == http.StatusServiceUnavailable {

@@ -4,6 +4,7 @@ import (
 	"encoding/xml"
 	"io"
 	"net/http"
+	"strings"
 	"time"
 )
 
@@ -15,6 +16,8 @@ const (
 	// silentPauses outlast the wait for a shard that is down, which so keeps its 503. They are counted, and not timed,
 	// so that a request which has lain in a paused gateway keeps its own status too.
 	silentPauses = 6
+	// botocorePauses stay within that library's minute of patience. Its older versions drop the code and the message of an error behind a 200.
+	botocorePauses = 24
 )
 
 // keepAlive calls work, which must touch neither the answer nor the connection.
@@ -41,7 +44,7 @@ func (x *exchange) showLife() {
 	if x.pauses++; !x.headIsOut() {
 		return
 	}
-	if x.pauses == silentPauses {
+	if x.pauses == x.silence() {
 		x.w.Header().Set("Content-Type", "application/xml")
 		x.w.Header().Set("X-Accel-Buffering", "no") // Or nginx would hold the white space back.
 		x.w.WriteHeader(http.StatusOK)
@@ -52,4 +55,11 @@ func (x *exchange) showLife() {
 }
 
 // headIsOut reports whether keepAlive has sent the status, the headers and the XML declaration.
-func (x *exchange) headIsOut() bool { return x.pauses >= silentPauses }
+func (x *exchange) headIsOut() bool { return x.pauses >= x.silence() }
+
+func (x *exchange) silence() int {
+	if strings.Contains(strings.ToLower(x.r.UserAgent()), "botocore") {
+		return botocorePauses
+	}
+	return silentPauses
+}

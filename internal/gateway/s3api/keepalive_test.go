@@ -47,9 +47,34 @@ func TestAFailureKeepsItsStatusUnlessItIsLate(t *testing.T) {
 			if err := xml.Unmarshal(answer.Body.Bytes(), &failure); err != nil || failure.Code != "PreconditionFailed" || answer.Code != status {
 				t.Errorf("after %v: %d, %s, %v", work, answer.Code, answer.Body, err)
 			}
-			var unwary struct{ LastModified time.Time }
-			if status == http.StatusOK && xml.Unmarshal(answer.Body.Bytes(), &unwary) == nil {
-				t.Error("a client that looks for no error takes this one for a result")
+			if strings.Contains(answer.Body.String(), "LastModified") {
+				t.Error("botocore cannot read this as a time, and looks for an error only afterwards")
+			}
+		}
+	})
+}
+
+func TestALateFailureIsNoResultToMinio(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		x, answer, _ := after(time.Minute)
+		x.r.Header.Set("User-Agent", "MinIO (linux; amd64) minio-go/v7.0.50 mc/RELEASE")
+		x.fail(files.ErrConditionFailed)
+		var unwary struct{ LastModified time.Time }
+		if xml.Unmarshal(answer.Body.Bytes(), &unwary) == nil {
+			t.Error("a client that looks for no error takes this one for a result")
+		}
+	})
+}
+
+func TestBotocoreGetsAFailuresOwnStatusForLonger(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for work, status := range map[time.Duration]int{45 * time.Second: http.StatusPreconditionFailed, 55 * time.Second: http.StatusOK} {
+			answer := httptest.NewRecorder()
+			x := &exchange{w: answer, r: httptest.NewRequest(http.MethodPut, "/bucket/key", nil)}
+			x.r.Header.Set("User-Agent", "Boto3/1.26.27 Python/3.11.2 Botocore/1.29.27")
+			x.keepAlive(func() { time.Sleep(work) })
+			if x.fail(files.ErrConditionFailed); answer.Code != status {
+				t.Errorf("after %v the status is %d", work, answer.Code)
 			}
 		}
 	})

@@ -35,7 +35,7 @@ func (s *Shard) judge(c *Change) *Result {
 	if redirect.GetOutcome() == Outcome_OUTCOME_RETIRED {
 		redirect.Writes = s.writesOf(c.Target.Name, c.Target.Pointer, 0)
 	}
-	if c.Reader != 0 && (e != nil || redirect.GetOutcome() == Outcome_OUTCOME_ELSEWHERE) && s.names.guardsAgainst(c) {
+	if c.Reader != 0 && s.guardsAgainst(c, e, redirect) {
 		return ended(Outcome_OUTCOME_UNREAD)
 	}
 	if redirect != nil {
@@ -127,6 +127,7 @@ func (s *Shard) judge(c *Change) *Result {
 	if c.Verb == Verb_VERB_DELETE {
 		s.retire(e, link)
 		s.followGovernors(e)
+		s.names.forgetServed(c)
 	}
 	s.receipts.keep(c, info)
 	done.Info = info

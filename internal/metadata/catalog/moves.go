@@ -3,6 +3,8 @@ package catalog
 import (
 	"slices"
 	"time"
+
+	"fernhill.example/quarry/internal/base/entry"
 )
 
 // An S3 tool moves an object by copying it in ranges, all under the ETag that it saw first, and then deleting it. If the object
@@ -23,22 +25,40 @@ func (t *nameTable) noteRead(c *NoteRead) *Result {
 	if c.GetName() == "" || c.Reader == 0 {
 		return ended(Outcome_OUTCOME_MALFORMED)
 	}
+	if c.Served != nil {
+		t.noteServed(c)
+		return &Result{}
+	}
 	binding := t.getOrNew(c.Name)
 	// A read that has come since the lookup may be of a move that lacks more.
 	reads := slices.DeleteFunc(slices.Clone(binding.EarlierReads), func(r *EarlierRead) bool {
-		return t.isOver(r) || r.Reader == c.Reader && (c.Ends == 0 || c.Ends == r.Serial)
+		return t.isOver(r) || r.Served == nil && r.Reader == c.Reader && (c.Ends == 0 || c.Ends == r.Serial)
 	})
 	if c.Ends == 0 {
-		if len(reads) >= maxEarlierReads {
+		if countEarlier(reads) >= maxEarlierReads {
 			return ended(Outcome_OUTCOME_CONDITION_FAILED)
 		}
 		until := t.latestTime() + int64(earlierReadLife)
 		reads = append(reads, &EarlierRead{Reader: c.Reader, Until: until, Serial: t.newID()})
-		t.tidyAt(until-until%int64(time.Hour)+int64(time.Hour), c.Name) // All ranges of a download share a place in the queue.
+		t.tidyAfter(until, c.Name)
 	}
 	binding.EarlierReads = reads
 	t.save(c.Name, binding)
 	return &Result{}
+}
+
+// tidyAfter waits for the next full hour, so that all ranges of a download share a place in the queue.
+func (t *nameTable) tidyAfter(moment int64, name string) {
+	t.tidyAt(moment-moment%int64(time.Hour)+int64(time.Hour), name)
+}
+
+func countEarlier(reads []*EarlierRead) (count int) {
+	for _, r := range reads {
+		if r.Served == nil {
+			count++
+		}
+	}
+	return count
 }
 
 func (t *nameTable) isOver(r *EarlierRead) bool { return r.Until <= t.summary.Now }
@@ -51,7 +71,18 @@ func (t *nameTable) earlierReads(target *Target) []*EarlierRead {
 	return t.get(target.GetName()).GetEarlierReads()
 }
 
-// guardsAgainst reports whether a deletion's sender may be moving less than the name leads to.
-func (t *nameTable) guardsAgainst(c *Change) bool {
-	return slices.ContainsFunc(t.earlierReads(c.Target), func(r *EarlierRead) bool { return r.Reader == c.Reader && !t.isOver(r) })
+// guardsAgainst reports whether a deletion's sender may be moving less than the name leads to. That is the
+// entry, or what the redirect points to. The latter is given what its shard needs to tell.
+func (s *Shard) guardsAgainst(c *Change, e *entry.Entry, redirect *Result) bool {
+	if e == nil && redirect.GetOutcome() != Outcome_OUTCOME_ELSEWHERE {
+		return false
+	}
+	if slices.ContainsFunc(s.names.earlierReads(c.Target), func(r *EarlierRead) bool { return r.Served == nil && r.Reader == c.Reader && !s.names.isOver(r) }) {
+		return true
+	}
+	if e == nil {
+		redirect.Served = s.names.servedTo(c)
+		return false
+	}
+	return s.lacks(s.names.servedTo(c), e)
 }
