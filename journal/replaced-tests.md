@@ -1986,3 +1986,15 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - `TestTheRoomIsWhatTheBestPlacementGives` replaces the test of `roomForCopies`, and knows the caps.
 - `TestAStoreThatRestartsGoesOnWithItsScrub` expected a position from ten minutes earlier. It now expects one within a minute, and that untold damage is found again.
 - The simulation's operator asked for five replicas also if one rack would then have three. That is now refused, so it first adds a meta node in a new rack, as the refusal advises.
+## After the oldest version became 11
+
+- The tests of the gates of version 11 went with the gates: no primed record, S3 setting or sliding rule before the finish, and a follower without a feed. A restart from version 10 is tested in their place, and the simulation holds that a 412 binds during an upgrade too.
+- `TestAForkedReplicaDiscardsNoAcknowledgedWrite` failed for three of nine seeds, as its own power cut broke a call that it had left open. Such a call may now break, but only if its node has restarted.
+- `TestRecoverOverridesTheMarks` failed for two of nine. A replica that lacked the second lost write brought the first back by its mark, as it should. The test now waits a second before the power cut, and expects the same.
+- `TestTheFinishNamesTheFilesThatAreKeptInDoubt` took a slow finish's progress for names.
+
+## Expectations that were the bug
+
+- `TestARefusalAfterSilenceDoesNotPassForARefusal` and the batch's test wanted a 412 to leave doubt.
+- `TestAnOTLPRecordIsReadAsIfItsUnknownFieldsWereNotThere` wanted a value of unknown fields dropped. Its records must now keep them, and those with a value must still ignore them.
+- `TestAFailureKeepsItsStatusUnlessItIsLate` wanted the field that crashes botocore. It is still wanted for minio-go.

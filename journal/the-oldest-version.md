@@ -27,3 +27,10 @@ and names the ruled files with a presumed rename, and the renamed ones that are 
 
 **The gate of version 11** is held in two ways. The simulation looks at every call, answer and stored record before the finish. With real programs, 87df9c45 takes a snapshot from the new one, and refuses any field that it does not know.
 Only the first sees into the pages of receipts. Real replicas are compared only by their answers, as they flush their records at different entries.
+
+## The oldest version is 11
+
+c42108a5 is released, so version 12 has the changes after it, and 30 checks for version 11 went, with the leaders' scrub. A restart from an earlier version now reaches 11 with no finish, which had two side effects.
+It [sets no `ignore_pipelines`](bugs/upgrade-has-buckets-ignore-pipelines.md), and it [notes the rules that it changes](bugs/restart-slides-rules-without-a-word.md). Both hang on a new field of the command, so that a meta node which was left with c42108a5 stops, and does not diverge.
+
+Some fields of version 11 have numbers up to 6,000, so the simulation's gate now goes by that release's listing, and not by a field's number.

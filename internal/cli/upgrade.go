@@ -29,6 +29,11 @@ wait for "quarry status" to succeed in between. Any node can be put back until y
 }
 
 func (a *app) finishUpgrade(cmd *cobra.Command, c *client.Client, _ []string) error {
+	before, err := c.Status(cmd.Context())
+	if err != nil {
+		return err
+	}
+	warnOfSlidingRules(cmd, "since the restart from an earlier version", before.Version.SlidRules)
 	if err := c.FinishUpgrade(cmd.Context()); err != nil {
 		return err
 	}
@@ -67,5 +72,8 @@ func describeVersion(w io.Writer, v client.VersionStatus) {
 		fmt.Fprintf(w, "  upgrading\tto version %d, which every node speaks; \"quarry upgrade finish\" moves there for good\n", v.Newest)
 	case !isAdopted(v):
 		fmt.Fprintf(w, "  upgrading\t%s\n", adoption(v))
+	}
+	for _, prefix := range v.SlidRules {
+		fmt.Fprintf(w, "  changed\tthe lifetime of the rule for %s now counts from a file's last write\n", spellPrefix(prefix))
 	}
 }

@@ -34,7 +34,7 @@ func startingFormat(ctx context.Context, w World, peers *tls.Config) (int, error
 	if known.ClusterVersion < speaks.Oldest {
 		network := rpc.NewClient(peers) // The node's own is not to remember who was not listening yet.
 		defer network.Close()
-		if refusal := meta.AskIfSpoken(ctx, w.Runtime, network, known, w.Config.Contacts); refusal != nil {
+		if refusal := meta.AskIfSpoken(ctx, w.Runtime, network, known, w.Config.Address, w.Config.Contacts); refusal != nil {
 			return 0, fmt.Errorf("this program cannot work with the running cluster: %w. Nothing has changed: %s. "+
 				"To move to a release that is too new for the cluster, stop all nodes first", refusal, runTheOthersRelease)
 		}

@@ -289,7 +289,8 @@ func TestTheFinishNamesTheFilesThatAreKeptInDoubt(t *testing.T) {
 		cluster.WaitHealthy(t)
 		_, list, _ := strings.Cut(wantExit(t, cluster, 0, "upgrade", "finish"), `"quarry expire" says otherwise:`)
 		list, _, _ = strings.Cut(list, "quarry: ")
-		if got := strings.Fields(list); !slices.Equal(got, want) {
+		isProgress := func(word string) bool { return !strings.Contains(word, "/") } // A slow finish reports that too.
+		if got := slices.DeleteFunc(strings.Fields(list), isProgress); !slices.Equal(got, want) {
 			t.Errorf("the finish names %q, not %q", got, want)
 		}
 	}

@@ -26,6 +26,12 @@ func TestThisProgramLeavesANodeOfARunningOlderReleaseAlone(t *testing.T) {
 	t.Run(releases[0][:7], func(t *testing.T) {
 		refuseEach(t, start(t, testcluster.Release(t, releases[0])), testcluster.Binary(t), tooNew)
 	})
+	t.Run("the only meta node", func(t *testing.T) {
+		t.Parallel()
+		cluster := testcluster.Start(t, testcluster.Options{Meta: 1, Shards: 2, Program: testcluster.ReleaseOfVersion10(t)})
+		cluster.Node("meta-1").Stop(t)
+		cluster.Node("meta-1").WantRefusedBy(t, testcluster.Binary(t), tooNew)
+	})
 	t.Run("version 10, and the last release before its finish", func(t *testing.T) {
 		cluster := start(t, testcluster.ReleaseOfVersion10(t))
 		refuseEach(t, cluster, testcluster.Binary(t), tooNew)

@@ -40,6 +40,7 @@ func TestRulesOfAnEarlierVersionComeToCountFromTheLastWrite(t *testing.T) {
 	before := cluster.Gateway(0).Do(t, "HEAD", "/v1/files/logs/app/old", nil)
 	cluster.RestartWith(t, testcluster.Binary(t))
 	cluster.WaitHealthy(t)
+	wantOutput(t, cluster, 0, "the rule for logs/app/ counts from a file's last write", "upgrade", "finish")
 	wantOutput(t, cluster, 0, "", "restore", place, "--overwrite")
 	cluster.Gateway(0).Do(t, "HEAD", "/v1/files/logs/app/old", nil).WantSame(t, before, "ETag")
 	if upgraded, inCopy := slides(cluster, "app/old"), slides(copied, "app/old"); !upgraded || !inCopy {
@@ -76,5 +77,6 @@ func TestTheFirstReleasesRulesComeToCountFromTheLastWriteToo(t *testing.T) {
 	if version := cluster.WaitHealthy(t).Version.Cluster; version != protocol.Oldest {
 		t.Errorf("the cluster has gone to version %d by itself", version)
 	}
+	wantOutput(t, cluster, 0, "the rule for logs/app/ now counts", "status")
 	wantOutput(t, cluster, 0, "modified", "bucket", "rules", "logs")
 }

@@ -16,10 +16,12 @@ type VersionStatus struct {
 	// AdoptingNodes are up, and have yet to adopt the cluster's version. AdoptingShards also counts the shards that did not answer.
 	AdoptingNodes  []string `json:"adopting_nodes"`
 	AdoptingShards int      `json:"adopting_shards"`
+	// SlidRules is as in the roster.
+	SlidRules []string `json:"slid_rules,omitempty"`
 }
 
 func (o observation) version() VersionStatus {
-	status := VersionStatus{Cluster: cmp.Or(o.roster.ClusterVersion, protocol.First), OldNodes: []string{}, AdoptingNodes: []string{}}
+	status := VersionStatus{Cluster: cmp.Or(o.roster.ClusterVersion, protocol.First), OldNodes: []string{}, AdoptingNodes: []string{}, SlidRules: o.roster.SlidRules}
 	status.Newest = status.Cluster
 	newest := make([]uint32, len(o.reports))
 	for i, node := range o.roster.Nodes {

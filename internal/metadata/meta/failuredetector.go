@@ -75,9 +75,8 @@ func (s *Server) record(ctx context.Context, node *roster.Node) error {
 	if s.applied.Load().PredatesVersions() || s.client.Roster().PredatesVersions() { // The leader may not have applied its log yet.
 		command.FoundingVersion = s.speaks.Oldest // What later versions change waits for the operator's finish, as in any old cluster.
 	}
-	if known := max(s.applied.Load().GetClusterVersion(), s.client.Roster().ClusterVersion); known != 0 && known < protocol.RefusedPipelines {
-		command.SparesPipelines = s.speaks.Oldest >= protocol.RefusedPipelines
-	}
+	known := max(s.applied.Load().GetClusterVersion(), s.client.Roster().ClusterVersion)
+	command.SkipsFinish = (known != 0 || command.FoundingVersion != s.speaks.Newest) && known < protocol.LiveArchive && s.speaks.Oldest >= protocol.LiveArchive
 	if node.RevivedAt > s.applied.Load().Node(node.Name).GetRevivedAt() {
 		command.SealSalt = roster.SealSaltFor(node, s.rt.Random)
 	}

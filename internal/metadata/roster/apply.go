@@ -20,7 +20,7 @@ func (r *Roster) Apply(command *Command) *Roster {
 	if !r.Allows(protocol.SlidingRules) && next.Allows(protocol.SlidingRules) {
 		next.slideRules(command)
 	}
-	if r.ClusterVersion != 0 && !r.Allows(protocol.RefusedPipelines) && next.Allows(protocol.RefusedPipelines) && !command.SparesPipelines {
+	if r.ClusterVersion != 0 && !r.Allows(protocol.RefusedPipelines) && next.Allows(protocol.RefusedPipelines) && !command.SkipsFinish {
 		next.keepIgnoringPipelines()
 	}
 	next.SealSalt = cmp.Or(command.SealSalt, r.SealSalt)

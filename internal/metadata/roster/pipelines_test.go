@@ -17,7 +17,7 @@ func TestOnlyAnEarlierProgramsFinishHasAllBucketsIgnorePipelines(t *testing.T) {
 		before.Buckets = append(before.Buckets, fmt.Sprintf("%s%05d", strings.Repeat("x", 58), i))
 	}
 	before.RuleSet = &entry.RuleSet{Revision: 7, Settings: []*entry.BucketSettings{{Bucket: roster.DefaultBucket, IngestKey: new("log")}}}
-	restart := &roster.Command{Kind: &roster.Command_Node{Node: before.Node("meta-1").CloneVT()}, LeastVersion: protocol.RefusedPipelines, SparesPipelines: true}
+	restart := &roster.Command{Kind: &roster.Command_Node{Node: before.Node("meta-1").CloneVT()}, LeastVersion: protocol.RefusedPipelines, SkipsFinish: true}
 	restart.GetNode().NewestVersion = present
 	if restarted := before.Apply(restart); !restarted.Allows(protocol.RefusedPipelines) || restarted.RuleSet.SettingsOf(roster.DefaultBucket).GetIgnorePipelines() {
 		t.Fatalf("a restart has led to version %d, with %v", restarted.ClusterVersion, restarted.RuleSet.SettingsOf(roster.DefaultBucket))

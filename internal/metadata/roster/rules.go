@@ -55,6 +55,9 @@ func (r *Roster) slideRules(raise *Command) {
 		for _, rule := range rules {
 			if fromCreation(rule) {
 				rule.Expiry.Anchor = entry.Anchor_ANCHOR_MODIFIED
+				if raise.SkipsFinish {
+					r.SlidRules = append(r.SlidRules, bucket+"/"+rule.Prefix)
+				}
 			}
 		}
 		r.setRules(change, bucket, rules)

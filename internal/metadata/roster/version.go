@@ -47,7 +47,7 @@ func (r *Roster) raiseVersion(version uint32) bool {
 	if r.Allows(version) || r.CheckRaise(version) != nil {
 		return false
 	}
-	r.ClusterVersion = version
+	r.ClusterVersion, r.SlidRules = version, nil
 	return true
 }
 
