@@ -32,5 +32,6 @@ const JudgedChanges = Hardening
 
 // NamedRestripes has a shard's leader report the stripes that await a narrower code.
 const NamedRestripes = Hardening
+
 // NotedDownloads refuses an S3 delete by a key that has lately been served less of a growing file than it has now.
 const NotedDownloads = Hardening

@@ -1502,7 +1502,9 @@ type Target struct {
 	// The revision of the rules in that roster, or in a later one.
 	Rules uint64 `protobuf:"varint,7,opt,name=rules,proto3" json:"rules,omitempty"`
 	// With retired: the requests that wrote the name, as the file's shard has said.
-	Writes        *entry.Arrivals `protobuf:"bytes,71,opt,name=writes,proto3" json:"writes,omitempty"`
+	Writes *entry.Arrivals `protobuf:"bytes,71,opt,name=writes,proto3" json:"writes,omitempty"`
+	// With pointer: as the name's shard has said.
+	Served        *Served `protobuf:"bytes,1290,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1589,6 +1591,13 @@ func (x *Target) GetRules() uint64 {
 func (x *Target) GetWrites() *entry.Arrivals {
 	if x != nil {
 		return x.Writes
+	}
+	return nil
+}
+
+func (x *Target) GetServed() *Served {
+	if x != nil {
+		return x.Served
 	}
 	return nil
 }
@@ -2663,7 +2672,9 @@ type NoteRead struct {
 	Name   string                 `protobuf:"bytes,1111,opt,name=name,proto3" json:"name,omitempty"`
 	Reader uint64                 `protobuf:"fixed64,1112,opt,name=reader,proto3" json:"reader,omitempty"`
 	// If set, the serial of the record that the reader's lookup has met. It is then served the end of the version that this has found.
-	Ends          uint64 `protobuf:"varint,1113,opt,name=ends,proto3" json:"ends,omitempty"`
+	Ends uint64 `protobuf:"varint,1113,opt,name=ends,proto3" json:"ends,omitempty"`
+	// If set, the reader is served this of the present version. It needs protocol.NotedDownloads.
+	Served        *Served `protobuf:"bytes,1290,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2717,6 +2728,13 @@ func (x *NoteRead) GetEnds() uint64 {
 		return x.Ends
 	}
 	return 0
+}
+
+func (x *NoteRead) GetServed() *Served {
+	if x != nil {
+		return x.Served
+	}
+	return nil
 }
 
 // SwitchRepack is pause_repack as an operator's request, which has a key and times like a Change.
@@ -5154,6 +5172,8 @@ type Result struct {
 	UnconfirmedShard uint32 `protobuf:"varint,1010,opt,name=unconfirmed_shard,json=unconfirmedShard,proto3" json:"unconfirmed_shard,omitempty"`
 	// To a FileQuery, from the name's shard.
 	EarlierReads []*EarlierRead `protobuf:"bytes,1111,rep,name=earlier_reads,json=earlierReads,proto3" json:"earlier_reads,omitempty"`
+	// With ELSEWHERE: what a deletion's sender was served under the name, for the next Target.
+	Served *Served `protobuf:"bytes,1290,opt,name=served,proto3" json:"served,omitempty"`
 	// If set, this stands for the successes of several appends (results.go). It needs protocol.ResultRows.
 	Rows []byte `protobuf:"bytes,1240,opt,name=rows,proto3" json:"rows,omitempty"`
 	// With UNAUDITED: the trail, and the name that the file has, or had before it went to the trash.
@@ -5392,6 +5412,13 @@ func (x *Result) GetUnconfirmedShard() uint32 {
 func (x *Result) GetEarlierReads() []*EarlierRead {
 	if x != nil {
 		return x.EarlierReads
+	}
+	return nil
+}
+
+func (x *Result) GetServed() *Served {
+	if x != nil {
+		return x.Served
 	}
 	return nil
 }
@@ -5747,7 +5774,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x16\n" +
 	"\x06target\x18\x02 \x01(\tR\x06target\x12\x10\n" +
 	"\x03lag\x18\x03 \x01(\x03R\x03lag\x12#\n" +
-	"\roverdue_after\x18\x04 \x01(\x03R\foverdueAfter\"\x8a\x02\n" +
+	"\roverdue_after\x18\x04 \x01(\x03R\foverdueAfter\"\xbb\x02\n" +
 	"\x06Target\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x121\n" +
 	"\apointer\x18\x02 \x01(\v2\x17.quarry.catalog.PointerR\apointer\x12\x18\n" +
@@ -5756,7 +5783,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06origin\x18\x05 \x01(\x04R\x06origin\x12\x16\n" +
 	"\x06roster\x18\x06 \x01(\x04R\x06roster\x12\x14\n" +
 	"\x05rules\x18\a \x01(\x04R\x05rules\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\x8a\f\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\x12/\n" +
+	"\x06served\x18\x8a\n" +
+	" \x01(\v2\x16.quarry.catalog.ServedR\x06served\"\x8a\f\n" +
 	"\x06Change\x12(\n" +
 	"\x04verb\x18\x01 \x01(\x0e2\x14.quarry.catalog.VerbR\x04verb\x12.\n" +
 	"\x06target\x18\x02 \x01(\v2\x16.quarry.catalog.TargetR\x06target\x12\x10\n" +
@@ -5871,11 +5900,13 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\bheard_at\x18\xb2\t \x01(\x03R\aheardAt\x12\x11\n" +
 	"\x03age\x18\xb3\t \x01(\x03R\x03age\x12/\n" +
 	"\x06timing\x18\xb4\t \x01(\v2\x16.quarry.catalog.TimingR\x06timing\x12\x19\n" +
-	"\arefused\x18\xb5\t \x01(\bR\arefused\"M\n" +
+	"\arefused\x18\xb5\t \x01(\bR\arefused\"~\n" +
 	"\bNoteRead\x12\x13\n" +
 	"\x04name\x18\xd7\b \x01(\tR\x04name\x12\x17\n" +
 	"\x06reader\x18\xd8\b \x01(\x06R\x06reader\x12\x13\n" +
-	"\x04ends\x18\xd9\b \x01(\x04R\x04ends\"\xeb\x01\n" +
+	"\x04ends\x18\xd9\b \x01(\x04R\x04ends\x12/\n" +
+	"\x06served\x18\x8a\n" +
+	" \x01(\v2\x16.quarry.catalog.ServedR\x06served\"\xeb\x01\n" +
 	"\fSwitchRepack\x12\x16\n" +
 	"\x06paused\x18\x01 \x01(\bR\x06paused\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x1a\n" +
@@ -6087,7 +6118,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\aBlocker\x12 \n" +
 	"\vtransaction\x18\x01 \x01(\x04R\vtransaction\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x121\n" +
-	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\x84\n" +
+	"\apointer\x18\x03 \x01(\v2\x17.quarry.catalog.PointerR\apointer\"\xb5\n" +
 	"\n" +
 	"\x06Result\x121\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x17.quarry.catalog.OutcomeR\aoutcome\x12(\n" +
@@ -6125,7 +6156,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\vfeed_cursor\x18\xdc\x01 \x01(\x04R\n" +
 	"feedCursor\x12,\n" +
 	"\x11unconfirmed_shard\x18\xf2\a \x01(\rR\x10unconfirmedShard\x12A\n" +
-	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\x12\x13\n" +
+	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\x12/\n" +
+	"\x06served\x18\x8a\n" +
+	" \x01(\v2\x16.quarry.catalog.ServedR\x06served\x12\x13\n" +
 	"\x04rows\x18\xd8\t \x01(\fR\x04rows\x12/\n" +
 	"\x05audit\x18\xa2\f \x01(\v2\x18.quarry.entry.AuditTrailR\x05audit\x12\"\n" +
 	"\faudited_name\x18\xa3\f \x01(\tR\vauditedName\"d\n" +
@@ -6283,25 +6316,26 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*FullBuckets)(nil),       // 55: quarry.catalog.FullBuckets
 	(*Pointer)(nil),           // 56: quarry.catalog.Pointer
 	(*entry.Arrivals)(nil),    // 57: quarry.entry.Arrivals
-	(*Conditions)(nil),        // 58: quarry.catalog.Conditions
-	(*NewChunk)(nil),          // 59: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),      // 60: quarry.entry.Expiry
-	(entry.Tier)(0),           // 61: quarry.entry.Tier
-	(*entry.Attributes)(nil),  // 62: quarry.entry.Attributes
-	(*entry.Field)(nil),       // 63: quarry.entry.Field
-	(*entry.Past)(nil),        // 64: quarry.entry.Past
-	(entry.Beginning)(0),      // 65: quarry.entry.Beginning
-	(*Info)(nil),              // 66: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 67: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 68: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 69: quarry.catalog.Relabel
-	(*Lease)(nil),             // 70: quarry.catalog.Lease
-	(*Binding)(nil),           // 71: quarry.catalog.Binding
-	(*Transaction)(nil),       // 72: quarry.catalog.Transaction
-	(*Hold)(nil),              // 73: quarry.catalog.Hold
-	(*Receipt)(nil),           // 74: quarry.catalog.Receipt
-	(*EarlierRead)(nil),       // 75: quarry.catalog.EarlierRead
-	(*entry.AuditTrail)(nil),  // 76: quarry.entry.AuditTrail
+	(*Served)(nil),            // 58: quarry.catalog.Served
+	(*Conditions)(nil),        // 59: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 60: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 61: quarry.entry.Expiry
+	(entry.Tier)(0),           // 62: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 63: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 64: quarry.entry.Field
+	(*entry.Past)(nil),        // 65: quarry.entry.Past
+	(entry.Beginning)(0),      // 66: quarry.entry.Beginning
+	(*Info)(nil),              // 67: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 68: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 69: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 70: quarry.catalog.Relabel
+	(*Lease)(nil),             // 71: quarry.catalog.Lease
+	(*Binding)(nil),           // 72: quarry.catalog.Binding
+	(*Transaction)(nil),       // 73: quarry.catalog.Transaction
+	(*Hold)(nil),              // 74: quarry.catalog.Hold
+	(*Receipt)(nil),           // 75: quarry.catalog.Receipt
+	(*EarlierRead)(nil),       // 76: quarry.catalog.EarlierRead
+	(*entry.AuditTrail)(nil),  // 77: quarry.entry.AuditTrail
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	4,   // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
@@ -6349,76 +6383,79 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	55,  // 42: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
 	56,  // 43: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
 	57,  // 44: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	0,   // 45: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	6,   // 46: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	58,  // 47: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	59,  // 48: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	60,  // 49: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	61,  // 50: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	62,  // 51: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	2,   // 52: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
-	63,  // 53: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	10,  // 54: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	64,  // 55: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	48,  // 56: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	65,  // 57: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
-	7,   // 58: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	9,   // 59: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
-	58,  // 60: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
-	60,  // 61: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
-	63,  // 62: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
-	65,  // 63: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
-	10,  // 64: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	15,  // 65: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
-	10,  // 66: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
-	10,  // 67: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	10,  // 68: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	56,  // 69: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	58,  // 70: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	10,  // 71: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,   // 72: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	62,  // 73: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
-	56,  // 74: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	66,  // 75: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	21,  // 76: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	10,  // 77: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,   // 78: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	23,  // 79: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	62,  // 80: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	22,  // 81: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	66,  // 82: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	48,  // 83: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	60,  // 84: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	67,  // 85: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	68,  // 86: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	56,  // 87: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	69,  // 88: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	57,  // 89: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	59,  // 90: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	51,  // 91: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	70,  // 92: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	52,  // 93: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,   // 94: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	56,  // 95: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,   // 96: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	66,  // 97: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	56,  // 98: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	45,  // 99: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	71,  // 100: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	72,  // 101: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	52,  // 102: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	73,  // 103: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	22,  // 104: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	74,  // 105: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	57,  // 106: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	47,  // 107: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	75,  // 108: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	76,  // 109: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
-	110, // [110:110] is the sub-list for method output_type
-	110, // [110:110] is the sub-list for method input_type
-	110, // [110:110] is the sub-list for extension type_name
-	110, // [110:110] is the sub-list for extension extendee
-	0,   // [0:110] is the sub-list for field type_name
+	58,  // 45: quarry.catalog.Target.served:type_name -> quarry.catalog.Served
+	0,   // 46: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	6,   // 47: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	59,  // 48: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	60,  // 49: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	61,  // 50: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	62,  // 51: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	63,  // 52: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	2,   // 53: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
+	64,  // 54: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	10,  // 55: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	65,  // 56: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	48,  // 57: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	66,  // 58: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	7,   // 59: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	9,   // 60: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
+	59,  // 61: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
+	61,  // 62: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
+	64,  // 63: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
+	66,  // 64: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
+	10,  // 65: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	15,  // 66: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
+	10,  // 67: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
+	58,  // 68: quarry.catalog.NoteRead.served:type_name -> quarry.catalog.Served
+	10,  // 69: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	10,  // 70: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	56,  // 71: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	59,  // 72: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	10,  // 73: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,   // 74: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	63,  // 75: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
+	56,  // 76: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	67,  // 77: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	21,  // 78: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	10,  // 79: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 80: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	23,  // 81: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	63,  // 82: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	22,  // 83: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	67,  // 84: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	48,  // 85: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	61,  // 86: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	68,  // 87: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	69,  // 88: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	56,  // 89: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	70,  // 90: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	57,  // 91: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	60,  // 92: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	51,  // 93: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	71,  // 94: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	52,  // 95: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 96: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	56,  // 97: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 98: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	67,  // 99: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	56,  // 100: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	45,  // 101: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	72,  // 102: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	73,  // 103: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	52,  // 104: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	74,  // 105: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	22,  // 106: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	75,  // 107: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	57,  // 108: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	47,  // 109: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	76,  // 110: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	58,  // 111: quarry.catalog.Result.served:type_name -> quarry.catalog.Served
+	77,  // 112: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
+	113, // [113:113] is the sub-list for method output_type
+	113, // [113:113] is the sub-list for method input_type
+	113, // [113:113] is the sub-list for extension type_name
+	113, // [113:113] is the sub-list for extension extendee
+	0,   // [0:113] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }

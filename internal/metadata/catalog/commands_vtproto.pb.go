@@ -634,6 +634,7 @@ func (m *Target) CloneVT() *Target {
 	r.Origin = m.Origin
 	r.Roster = m.Roster
 	r.Rules = m.Rules
+	r.Served = m.Served.CloneVT()
 	if rhs := m.Writes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Arrivals }); ok {
 			r.Writes = vtpb.CloneVT()
@@ -985,6 +986,7 @@ func (m *NoteRead) CloneVT() *NoteRead {
 	r.Name = m.Name
 	r.Reader = m.Reader
 	r.Ends = m.Ends
+	r.Served = m.Served.CloneVT()
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1720,6 +1722,7 @@ func (m *Result) CloneVT() *Result {
 	r.TimesTo = m.TimesTo
 	r.FeedCursor = m.FeedCursor
 	r.UnconfirmedShard = m.UnconfirmedShard
+	r.Served = m.Served.CloneVT()
 	r.AuditedName = m.AuditedName
 	if rhs := m.Writes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Arrivals }); ok {
@@ -3293,6 +3296,9 @@ func (this *Target) EqualVT(that *Target) bool {
 	} else if !proto.Equal(this.Writes, that.Writes) {
 		return false
 	}
+	if !this.Served.EqualVT(that.Served) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -3801,6 +3807,9 @@ func (this *NoteRead) EqualVT(that *NoteRead) bool {
 		return false
 	}
 	if this.Ends != that.Ends {
+		return false
+	}
+	if !this.Served.EqualVT(that.Served) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4926,6 +4935,9 @@ func (this *Result) EqualVT(that *Result) bool {
 		return false
 	}
 	if string(this.Rows) != string(that.Rows) {
+		return false
+	}
+	if !this.Served.EqualVT(that.Served) {
 		return false
 	}
 	if equal, ok := interface{}(this.Audit).(interface{ EqualVT(*entry.AuditTrail) bool }); ok {
@@ -6556,6 +6568,18 @@ func (m *Target) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Served != nil {
+		size, err := m.Served.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x50
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.Writes != nil {
 		if vtmsg, ok := interface{}(m.Writes).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -7753,6 +7777,18 @@ func (m *NoteRead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Served != nil {
+		size, err := m.Served.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x50
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.Ends != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Ends))
@@ -10075,6 +10111,18 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x92
 	}
+	if m.Served != nil {
+		size, err := m.Served.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x50
+		i--
+		dAtA[i] = 0xd2
+	}
 	if len(m.Rows) > 0 {
 		i -= len(m.Rows)
 		copy(dAtA[i:], m.Rows)
@@ -11430,6 +11478,10 @@ func (m *Target) SizeVT() (n int) {
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Served != nil {
+		l = m.Served.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11868,6 +11920,10 @@ func (m *NoteRead) SizeVT() (n int) {
 	}
 	if m.Ends != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.Ends))
+	}
+	if m.Served != nil {
+		l = m.Served.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -12831,6 +12887,10 @@ func (m *Result) SizeVT() (n int) {
 	}
 	l = len(m.Rows)
 	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Served != nil {
+		l = m.Served.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.Audit != nil {
@@ -15512,6 +15572,42 @@ func (m *Target) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Served == nil {
+				m.Served = &Served{}
+			}
+			if err := m.Served.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -18159,6 +18255,42 @@ func (m *NoteRead) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Served == nil {
+				m.Served = &Served{}
+			}
+			if err := m.Served.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24241,6 +24373,42 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				m.Rows = []byte{}
 			}
 			iNdEx = postIndex
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Served == nil {
+				m.Served = &Served{}
+			}
+			if err := m.Served.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		case 1570:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Audit", wireType)
@@ -27378,6 +27546,42 @@ func (m *Target) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Served == nil {
+				m.Served = &Served{}
+			}
+			if err := m.Served.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -30018,6 +30222,42 @@ func (m *NoteRead) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Served == nil {
+				m.Served = &Served{}
+			}
+			if err := m.Served.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -36126,6 +36366,42 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Rows = dAtA[iNdEx:postIndex]
+			iNdEx = postIndex
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Served", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Served == nil {
+				m.Served = &Served{}
+			}
+			if err := m.Served.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		case 1570:
 			if wireType != 2 {

@@ -1470,7 +1470,9 @@ type EarlierRead struct {
 	Reader uint64 `protobuf:"fixed64,1111,opt,name=reader,proto3" json:"reader,omitempty"`
 	Until  int64  `protobuf:"varint,1112,opt,name=until,proto3" json:"until,omitempty"`
 	// Each such read gives the record a new one.
-	Serial        uint64 `protobuf:"varint,1113,opt,name=serial,proto3" json:"serial,omitempty"`
+	Serial uint64 `protobuf:"varint,1113,opt,name=serial,proto3" json:"serial,omitempty"`
+	// If it is set, the key was served the version that was present then (served.go). It needs protocol.NotedDownloads.
+	Served        *Served `protobuf:"bytes,1290,opt,name=served,proto3" json:"served,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1526,6 +1528,84 @@ func (x *EarlierRead) GetSerial() uint64 {
 	return 0
 }
 
+func (x *EarlierRead) GetServed() *Served {
+	if x != nil {
+		return x.Served
+	}
+	return nil
+}
+
+// Served says how much of a content a key has downloaded or copied.
+type Served struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	File           uint64                 `protobuf:"varint,1290,opt,name=file,proto3" json:"file,omitempty"`
+	RewriteVersion uint64                 `protobuf:"varint,1291,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
+	// The content's size at the key's first read, or at its latest that reached the end.
+	Size int64 `protobuf:"varint,1292,opt,name=size,proto3" json:"size,omitempty"`
+	// Where its farthest read ended.
+	To            int64 `protobuf:"varint,1293,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Served) Reset() {
+	*x = Served{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Served) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Served) ProtoMessage() {}
+
+func (x *Served) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Served.ProtoReflect.Descriptor instead.
+func (*Served) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *Served) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Served) GetRewriteVersion() uint64 {
+	if x != nil {
+		return x.RewriteVersion
+	}
+	return 0
+}
+
+func (x *Served) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Served) GetTo() int64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
 // Info describes one version of a file.
 type Info struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1570,7 +1650,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1582,7 +1662,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1595,7 +1675,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -1766,7 +1846,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1778,7 +1858,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1791,7 +1871,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1838,7 +1918,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1850,7 +1930,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1863,7 +1943,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -1918,7 +1998,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2010,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2023,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -1967,7 +2047,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2059,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2072,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -2035,7 +2115,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +2127,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2060,7 +2140,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -2103,7 +2183,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2195,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2208,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -2195,7 +2275,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2207,7 +2287,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2220,7 +2300,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -2308,7 +2388,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2320,7 +2400,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2333,7 +2413,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -2456,7 +2536,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2468,7 +2548,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2481,7 +2561,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -2538,7 +2618,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2550,7 +2630,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2563,7 +2643,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -2677,7 +2757,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2769,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2782,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -2849,7 +2929,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2941,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2954,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -2907,7 +2987,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +2999,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3012,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -2980,7 +3060,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2992,7 +3072,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3005,7 +3085,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Copy) GetStore() string {
@@ -3033,7 +3113,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3125,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3138,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -3115,7 +3195,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3127,7 +3207,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3140,7 +3220,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -3295,7 +3375,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3307,7 +3387,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3320,7 +3400,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -3353,7 +3433,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3365,7 +3445,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3378,7 +3458,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -3422,7 +3502,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3434,7 +3514,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3447,7 +3527,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -3478,7 +3558,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3490,7 +3570,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3503,7 +3583,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -3650,11 +3730,22 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\tlocked_by\x18\x02 \x01(\x04R\blockedBy\x12F\n" +
 	"\x0fprevious_shards\x18\x03 \x03(\v2\x1d.quarry.catalog.PreviousShardR\x0epreviousShards\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x04R\brevision\x12A\n" +
-	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\"V\n" +
+	"\rearlier_reads\x18\xd7\b \x03(\v2\x1b.quarry.catalog.EarlierReadR\fearlierReads\"\x87\x01\n" +
 	"\vEarlierRead\x12\x17\n" +
 	"\x06reader\x18\xd7\b \x01(\x06R\x06reader\x12\x15\n" +
 	"\x05until\x18\xd8\b \x01(\x03R\x05until\x12\x17\n" +
-	"\x06serial\x18\xd9\b \x01(\x04R\x06serial\"\xda\x05\n" +
+	"\x06serial\x18\xd9\b \x01(\x04R\x06serial\x12/\n" +
+	"\x06served\x18\x8a\n" +
+	" \x01(\v2\x16.quarry.catalog.ServedR\x06served\"m\n" +
+	"\x06Served\x12\x13\n" +
+	"\x04file\x18\x8a\n" +
+	" \x01(\x04R\x04file\x12(\n" +
+	"\x0frewrite_version\x18\x8b\n" +
+	" \x01(\x04R\x0erewriteVersion\x12\x13\n" +
+	"\x04size\x18\x8c\n" +
+	" \x01(\x03R\x04size\x12\x0f\n" +
+	"\x02to\x18\x8d\n" +
+	" \x01(\x03R\x02to\"\xda\x05\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -3885,7 +3976,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -3904,39 +3995,40 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*PreviousShard)(nil),    // 14: quarry.catalog.PreviousShard
 	(*Binding)(nil),          // 15: quarry.catalog.Binding
 	(*EarlierRead)(nil),      // 16: quarry.catalog.EarlierRead
-	(*Info)(nil),             // 17: quarry.catalog.Info
-	(*Ending)(nil),           // 18: quarry.catalog.Ending
-	(*Part)(nil),             // 19: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 20: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 21: quarry.catalog.Edit
-	(*Move)(nil),             // 22: quarry.catalog.Move
-	(*Receipt)(nil),          // 23: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 24: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 25: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 26: quarry.catalog.Relabel
-	(*Lease)(nil),            // 27: quarry.catalog.Lease
-	(*Hold)(nil),             // 28: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 29: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 30: quarry.catalog.BackRef
-	(*Copy)(nil),             // 31: quarry.catalog.Copy
-	(*Gap)(nil),              // 32: quarry.catalog.Gap
-	(*Slab)(nil),             // 33: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 34: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 35: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 36: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 37: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 38: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 39: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 40: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 41: quarry.entry.Content
-	(*entry.Extent)(nil),     // 42: quarry.entry.Extent
-	(entry.Code)(0),          // 43: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 44: quarry.entry.Chunk
+	(*Served)(nil),           // 17: quarry.catalog.Served
+	(*Info)(nil),             // 18: quarry.catalog.Info
+	(*Ending)(nil),           // 19: quarry.catalog.Ending
+	(*Part)(nil),             // 20: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 21: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 22: quarry.catalog.Edit
+	(*Move)(nil),             // 23: quarry.catalog.Move
+	(*Receipt)(nil),          // 24: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 25: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 26: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 27: quarry.catalog.Relabel
+	(*Lease)(nil),            // 28: quarry.catalog.Lease
+	(*Hold)(nil),             // 29: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 30: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 31: quarry.catalog.BackRef
+	(*Copy)(nil),             // 32: quarry.catalog.Copy
+	(*Gap)(nil),              // 33: quarry.catalog.Gap
+	(*Slab)(nil),             // 34: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 35: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 36: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 37: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 38: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 39: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 40: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 41: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 42: quarry.entry.Content
+	(*entry.Extent)(nil),     // 43: quarry.entry.Extent
+	(entry.Code)(0),          // 44: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 45: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	11, // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	38, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	37, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	39, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	38, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
 	10, // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
 	9,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
 	7,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
@@ -3944,42 +4036,43 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	4,  // 7: quarry.catalog.Usage.trash_bytes:type_name -> quarry.catalog.Sum
 	4,  // 8: quarry.catalog.Usage.upload_bytes:type_name -> quarry.catalog.Sum
 	6,  // 9: quarry.catalog.FullBuckets.buckets:type_name -> quarry.catalog.FullBucket
-	17, // 10: quarry.catalog.Departure.info:type_name -> quarry.catalog.Info
+	18, // 10: quarry.catalog.Departure.info:type_name -> quarry.catalog.Info
 	12, // 11: quarry.catalog.RuleWalk.mending:type_name -> quarry.catalog.Mending
 	13, // 12: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	14, // 13: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
 	16, // 14: quarry.catalog.Binding.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	39, // 15: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	40, // 16: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	41, // 17: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	40, // 18: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	38, // 19: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	42, // 20: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	22, // 21: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	17, // 22: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	38, // 23: quarry.catalog.Receipt.refused:type_name -> quarry.entry.Arrivals
-	13, // 24: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	24, // 25: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	13, // 26: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	26, // 27: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	40, // 28: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	39, // 29: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	38, // 30: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	43, // 31: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	29, // 32: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 33: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 34: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	31, // 35: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	31, // 36: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	32, // 37: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	43, // 38: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	31, // 39: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	44, // 40: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	41, // [41:41] is the sub-list for method output_type
-	41, // [41:41] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	17, // 15: quarry.catalog.EarlierRead.served:type_name -> quarry.catalog.Served
+	40, // 16: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	41, // 17: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	42, // 18: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	41, // 19: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	39, // 20: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	43, // 21: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	23, // 22: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	18, // 23: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	39, // 24: quarry.catalog.Receipt.refused:type_name -> quarry.entry.Arrivals
+	13, // 25: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	25, // 26: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	13, // 27: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	27, // 28: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	41, // 29: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	40, // 30: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	39, // 31: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	44, // 32: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	30, // 33: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 34: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 35: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	32, // 36: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	32, // 37: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	33, // 38: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	44, // 39: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	32, // 40: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	45, // 41: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	42, // [42:42] is the sub-list for method output_type
+	42, // [42:42] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -3987,15 +4080,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[22].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[23].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -193,8 +193,10 @@ func (Expected) EnumDescriptor() ([]byte, []int) {
 
 // Roster is the whole state of the root group.
 type Roster struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rules, as bucket/prefix, that a restart into protocol.SlidingRules has changed. The next finish of an upgrade forgets them.
+	SlidRules []string `protobuf:"bytes,1290,rep,name=slid_rules,json=slidRules,proto3" json:"slid_rules,omitempty"`
+	Version   uint64   `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	// Sorted by name.
 	Nodes []*Node `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	// Sorted.
@@ -278,6 +280,13 @@ func (x *Roster) ProtoReflect() protoreflect.Message {
 // Deprecated: Use Roster.ProtoReflect.Descriptor instead.
 func (*Roster) Descriptor() ([]byte, []int) {
 	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *Roster) GetSlidRules() []string {
+	if x != nil {
+		return x.SlidRules
+	}
+	return nil
 }
 
 func (x *Roster) GetVersion() uint64 {
@@ -1370,8 +1379,9 @@ type Command struct {
 	// a version takes the first. One that is below the second has been restarted whole, and takes that.
 	FoundingVersion uint32 `protobuf:"varint,201,opt,name=founding_version,json=foundingVersion,proto3" json:"founding_version,omitempty"`
 	LeastVersion    uint32 `protobuf:"varint,202,opt,name=least_version,json=leastVersion,proto3" json:"least_version,omitempty"`
-	// With a least_version that raises the cluster's: no bucket comes to ignore pipelines. No earlier program may run in such a cluster.
-	SparesPipelines bool `protobuf:"varint,1290,opt,name=spares_pipelines,json=sparesPipelines,proto3" json:"spares_pipelines,omitempty"`
+	// With a least_version that raises the cluster's: no operator is asked, so no bucket comes to ignore
+	// pipelines, and the rules that change are noted. No earlier program may run in such a cluster.
+	SkipsFinish bool `protobuf:"varint,1290,opt,name=skips_finish,json=skipsFinish,proto3" json:"skips_finish,omitempty"`
 	// If it is set, the command takes effect only if none with this key has lately.
 	Receipt *Receipt `protobuf:"bytes,31,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// With a receipt: what the failure of a PutBucket's match is kept under, so that it binds all attempts. It needs protocol.KeptRefusals.
@@ -1712,9 +1722,9 @@ func (x *Command) GetLeastVersion() uint32 {
 	return 0
 }
 
-func (x *Command) GetSparesPipelines() bool {
+func (x *Command) GetSkipsFinish() bool {
 	if x != nil {
-		return x.SparesPipelines
+		return x.SkipsFinish
 	}
 	return false
 }
@@ -2990,8 +3000,11 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x84\t\n" +
-	"\x06Roster\x12\x18\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xa4\t\n" +
+	"\x06Roster\x12\x1e\n" +
+	"\n" +
+	"slid_rules\x18\x8a\n" +
+	" \x03(\tR\tslidRules\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12)\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\x05nodes\x12\x18\n" +
 	"\abuckets\x18\x03 \x03(\tR\abuckets\x12,\n" +
@@ -3104,7 +3117,7 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rSetClusterKey\x12+\n" +
 	"\x03key\x18\x01 \x01(\v2\x19.quarry.roster.ClusterKeyR\x03key\x12\x1c\n" +
 	"\trotations\x18\x02 \x01(\x04R\trotations\x12\x14\n" +
-	"\x05ended\x18P \x03(\fR\x05ended\"\xc8\x10\n" +
+	"\x05ended\x18P \x03(\fR\x05ended\"\xc0\x10\n" +
 	"\aCommand\x12)\n" +
 	"\x04node\x18\x01 \x01(\v2\x13.quarry.roster.NodeH\x00R\x04node\x129\n" +
 	"\n" +
@@ -3144,9 +3157,9 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\raudited_since\x18\xa3\f \x01(\x04R\fauditedSince\x12+\n" +
 	"\x05basis\x18\xce\t \x01(\v2\x14.quarry.roster.BasisR\x05basis\x12*\n" +
 	"\x10founding_version\x18\xc9\x01 \x01(\rR\x0ffoundingVersion\x12$\n" +
-	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x12*\n" +
-	"\x10spares_pipelines\x18\x8a\n" +
-	" \x01(\bR\x0fsparesPipelines\x120\n" +
+	"\rleast_version\x18\xca\x01 \x01(\rR\fleastVersion\x12\"\n" +
+	"\fskips_finish\x18\x8a\n" +
+	" \x01(\bR\vskipsFinish\x120\n" +
 	"\areceipt\x18\x1f \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12 \n" +
 	"\vrefusal_key\x18\xd6\b \x01(\fR\n" +
 	"refusalKey\x12!\n" +

@@ -38,6 +38,11 @@ func (m *Roster) CloneVT() *Roster {
 	r.SealSalt = m.SealSalt
 	r.ClusterVersion = m.ClusterVersion
 	r.FormerAccess = m.FormerAccess.CloneVT()
+	if rhs := m.SlidRules; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.SlidRules = tmpContainer
+	}
 	if rhs := m.Nodes; rhs != nil {
 		tmpContainer := make([]*Node, len(rhs))
 		for k, v := range rhs {
@@ -433,7 +438,7 @@ func (m *Command) CloneVT() *Command {
 	r.Basis = m.Basis.CloneVT()
 	r.FoundingVersion = m.FoundingVersion
 	r.LeastVersion = m.LeastVersion
-	r.SparesPipelines = m.SparesPipelines
+	r.SkipsFinish = m.SkipsFinish
 	r.Receipt = m.Receipt.CloneVT()
 	r.FilesFollow = m.FilesFollow
 	r.Subject = m.Subject
@@ -1352,6 +1357,15 @@ func (this *Roster) EqualVT(that *Roster) bool {
 	if !this.FormerAccess.EqualVT(that.FormerAccess) {
 		return false
 	}
+	if len(this.SlidRules) != len(that.SlidRules) {
+		return false
+	}
+	for i, vx := range this.SlidRules {
+		vy := that.SlidRules[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1839,7 +1853,7 @@ func (this *Command) EqualVT(that *Command) bool {
 	if !this.Basis.EqualVT(that.Basis) {
 		return false
 	}
-	if this.SparesPipelines != that.SparesPipelines {
+	if this.SkipsFinish != that.SkipsFinish {
 		return false
 	}
 	if this.AuditedSince != that.AuditedSince {
@@ -3031,6 +3045,17 @@ func (m *Roster) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.SlidRules) > 0 {
+		for iNdEx := len(m.SlidRules) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.SlidRules[iNdEx])
+			copy(dAtA[i:], m.SlidRules[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SlidRules[iNdEx])))
+			i--
+			dAtA[i] = 0x50
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
 	if m.FormerAccess != nil {
 		size, err := m.FormerAccess.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4165,9 +4190,9 @@ func (m *Command) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x98
 	}
-	if m.SparesPipelines {
+	if m.SkipsFinish {
 		i--
-		if m.SparesPipelines {
+		if m.SkipsFinish {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -6005,6 +6030,12 @@ func (m *Roster) SizeVT() (n int) {
 		l = m.FormerAccess.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if len(m.SlidRules) > 0 {
+		for _, s := range m.SlidRules {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -6401,7 +6432,7 @@ func (m *Command) SizeVT() (n int) {
 		l = m.Basis.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.SparesPipelines {
+	if m.SkipsFinish {
 		n += 3
 	}
 	if m.AuditedSince != 0 {
@@ -7953,6 +7984,38 @@ func (m *Roster) UnmarshalVT(dAtA []byte) error {
 			if err := m.FormerAccess.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlidRules", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SlidRules = append(m.SlidRules, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -11417,7 +11480,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 			iNdEx = postIndex
 		case 1290:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SparesPipelines", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsFinish", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -11434,7 +11497,7 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.SparesPipelines = bool(v != 0)
+			m.SkipsFinish = bool(v != 0)
 		case 1320:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetZones", wireType)
@@ -14567,6 +14630,42 @@ func (m *Roster) UnmarshalVTUnsafe(dAtA []byte) error {
 			if err := m.FormerAccess.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 1290:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SlidRules", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.SlidRules = append(m.SlidRules, stringValue)
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -18113,7 +18212,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 			iNdEx = postIndex
 		case 1290:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SparesPipelines", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsFinish", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -18130,7 +18229,7 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
-			m.SparesPipelines = bool(v != 0)
+			m.SkipsFinish = bool(v != 0)
 		case 1320:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SetZones", wireType)
