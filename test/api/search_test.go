@@ -254,14 +254,13 @@ func TestABadSearchIsRefused(t *testing.T) {
 	file.Gateway.Do(t, "GET", "/v1/files/no-such-bucket/?grep=a", nil).WantError(t, 404, "no_such_bucket")
 }
 
-// Each of these would run for days, and a gateway has room for far fewer.
+// Each of these would run for most of an hour, and a gateway has room for far fewer.
 func TestASearchEndsWhenItsClientLeaves(t *testing.T) {
 	file, _ := begin(t)
-	file.Put([]byte("a\n"))
-	file.Post("?truncate=1000000000000000")
+	file.Put(bytes.Repeat([]byte(strings.Repeat("a", 4095)+"\n"), 8192))
 	defer file.Delete()
 	for range 100 {
-		response, err := file.Gateway.Open(t.Context(), "GET", testcluster.FilePath("")+"?grep=a.b&prefix="+file.Key, nil)
+		response, err := file.Gateway.Open(t.Context(), "GET", testcluster.FilePath("")+"?grep="+testcluster.Escape(`(?:.?){1000}(?:.?){1000}[a-f].{30}[A-Z]`)+"&prefix="+file.Key, nil)
 		if err != nil || response.StatusCode != http.StatusOK {
 			t.Fatalf("a search gets %v and %v", response, err)
 		}

@@ -69,6 +69,7 @@ func (a *archive) tryWhatIsNew() {
 		try("PUT", "/v1/buckets/indexed", `{"rules": [{"prefix": "", "index": true}]}`)
 		try("POST", "/v1/ingest/tried?key=long.log", strings.Repeat("a line that is worth an index\n", 10_000))
 		try("POST", "/v1/files/tried/long.log?repack", "")
+		try("GET", "/v1/files/tried/?grep=&field=level=error&by=event&since=2020-01-01", "")
 		try("GET", "/v1/files/tried/?changes", "")
 		try("DELETE", "/v1/files/tried/link0", "")
 		try("PUT", "/v1/buckets/tried", `{"ignore_pipelines": true}`)

@@ -19,7 +19,7 @@ var (
 	ReadAhead   = gateway.share(24, 256)
 	Follows     = gateway.share(16, 128)
 	// Searches is all that they hold: segments, decoders, surroundings and results.
-	Searches = gateway.share(128, 1024)
+	Searches = gateway.share(128, 1536)
 	// AuditTrail is the lines that wait to be written.
 	AuditTrail = gateway.share(16, 32)
 	// Documents is the XML bodies of S3 requests, once parsed.

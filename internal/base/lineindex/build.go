@@ -17,19 +17,26 @@ const filterBitsPer100 = 144
 type builder struct {
 	keyFinder
 	decoder logline.Decoder
-	records *logline.RecordReader
+	edition uint32
+	// records has a reader for each edition.
+	records [Edition + 1]*logline.RecordReader
 	// keys has those of one band after another, each mostly once. seen has the latest of the present band.
 	keys   []key
 	seen   [1 << 15]key
 	filter []byte
 }
 
-var builders = sync.Pool{New: func() any { return &builder{records: logline.NewRecordReader()} }}
+var builders = sync.Pool{New: func() any {
+	return &builder{records: [...]*logline.RecordReader{logline.NewFirstEditionReader(), logline.NewRecordReader()}}
+}}
 
 // Build returns the index of a chunk, in at most so many bytes, and what the metadata keeps of it. Its bands end where the blocks do,
 // or with the lines that cross those ends. Both results are empty if the chunk is no text, or if the room is too small.
-// The index is of the present Edition, but it is for the caller to say so.
 func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]byte) ([]byte, *entry.ChunkLines) {
+	return build(Edition, plain, blockEnds, mostBytes, sealKey)
+}
+
+func build(edition uint32, plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]byte) ([]byte, *entry.ChunkLines) {
 	whole := bytes.LastIndexByte(plain, '\n') + 1
 	if whole == 0 || input.IsUTF16(plain) || input.Compression(plain) != "" { // A search must meet the start of such a file.
 		return nil, &entry.ChunkLines{}
@@ -39,7 +46,7 @@ func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]by
 	head := bytes.IndexByte(plain, '\n') + 1
 	table := &Table{Bands: cutBands(plain[:whole], blockEnds), HeadLength: int64(head), Head: edge(plain[:head]), Tail: edge(plain[whole:])}
 	keyEnds, mostBits, all := make([]int, len(table.Bands)), 0, noTimes
-	b.keys = b.keys[:0]
+	b.keys, b.edition = b.keys[:0], min(edition, Edition)
 	for i := range table.Bands {
 		z := &table.Bands[i]
 		mostBits = max(mostBits, b.read(z, plain[z.From:z.To]))
@@ -48,11 +55,11 @@ func Build(plain []byte, blockEnds []uint32, mostBytes int, sealKey [KeyBytes]by
 	}
 	seal, _ := newSeal(sealKey[:]) // Its length is right.
 	s := shapeFor(len(table.Bands))
-	if len(table.encode())+sealBytes+s.pageBytes() > mostBytes { // The times and words save more than these do.
+	if edition > 0 && len(table.encode())+sealBytes+s.pageBytes() > mostBytes { // The times and words save more than these do.
 		table.Head, table.Tail = nil, nil
 	}
 	index := seal.Seal(nil, nonceAt(0), table.encode(), nil)
-	lines := &entry.ChunkLines{TableLength: uint32(len(index)), Bands: uint32(s.bands), Key: sealKey[:], Untimed: all.Untimed, Closed: whole == len(plain)}
+	lines := &entry.ChunkLines{TableLength: uint32(len(index)), Bands: uint32(s.bands), Key: sealKey[:], Untimed: all.Untimed, Closed: whole == len(plain), Edition: edition}
 	if all.First <= all.Last {
 		lines.FirstSecond = all.First / int64(time.Second)
 		lines.Seconds = all.Last/int64(time.Second) - lines.FirstSecond + 1
@@ -103,10 +110,11 @@ func (b *builder) read(z *Band, text []byte) (bits int) {
 	z.Times = noTimes
 	for line := range bytes.Lines(text) {
 		line = bytes.TrimSuffix(line[:len(line)-1], []byte("\r"))
-		at, _ := b.records.Read(line)
+		at, _ := b.records[b.edition].Read(line)
 		if z.add(TimesAt(at)); escapesAWordByte(line) {
-			b.decoder.AllTexts(line, addText)
-			logline.InnerStrings(line, addText)
+			if b.decoder.AllTexts(line, addText); b.edition > 0 {
+				logline.InnerStrings(line, addText)
+			}
 		}
 	}
 	if bytes.HasPrefix(text, []byte("\ufeff")) { // It is part of its line only if no file begins with it.

@@ -30,8 +30,10 @@ func TestNoEditionRulesOutWhatALineIsNowReadAs(t *testing.T) {
 		if !found || at/1e9 != 1709640007 {
 			t.Fatalf("%s is of %d, and has its field: %t", old.Line, at, found)
 		}
+		if index, lines := build(0, []byte(old.Line+"\n"), nil, 1<<20, [KeyBytes]byte{}); !bytes.Equal(index, old.Index) || !lines.EqualVT(oldLines) {
+			t.Errorf("the first edition of %s is not what the release has built", old.Line)
+		}
 		index, lines := Build([]byte(old.Line+"\n"), nil, 1<<20, [KeyBytes]byte{})
-		lines.Edition = Edition
 		for lines, index := range map[*entry.ChunkLines][]byte{oldLines: old.Index, lines: index} {
 			need, absent := NeedOfValue(values[i]), NeedOfValue("absent")
 			need.Times, absent.Times = true, true

@@ -38,6 +38,8 @@ type Picker struct {
 	// Time is zero while the record has shown none.
 	Time     time.Time
 	timeRank int
+	// firstEdition knows no names of zones, and takes no number for a duration.
+	firstEdition bool
 }
 
 // NewPicker takes the names that the time may have, and those of each field. The first that a record has counts.
@@ -96,11 +98,15 @@ func (p *Picker) Offer(name, value []byte) {
 
 func (p *Picker) offerTime(w *wantedName, value []byte) {
 	rank := 2 * w.rank
-	if w.name == "time" && bytes.IndexByte(value, ':') < 0 {
+	if w.name == "time" && bytes.IndexByte(value, ':') < 0 && !p.firstEdition {
 		rank = 2*slices.Index(TimeNames, "ts") + 1 // Loggers also give that name to a duration, which can look like seconds since 1970.
 	}
 	if p.Time.IsZero() || rank <= p.timeRank {
-		if at := parseTime(jsonscan.TextOf(value)); !at.IsZero() {
+		at := parseTime(jsonscan.TextOf(value))
+		if at.IsZero() && !p.firstEdition {
+			at = parseZonedTime(jsonscan.TextOf(value))
+		}
+		if !at.IsZero() {
 			p.Time, p.timeRank = at, rank
 		}
 	}

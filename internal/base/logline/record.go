@@ -2,6 +2,7 @@ package logline
 
 import (
 	"bytes"
+	"slices"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/jsonscan"
@@ -31,6 +32,13 @@ type RecordReader struct {
 // NewRecordReader takes the fields that a line is to have.
 func NewRecordReader(wanted ...Field) *RecordReader {
 	return &RecordReader{picker: NewPicker(TimeNames), wanted: wanted, path: make([]byte, 0, 256)}
+}
+
+// NewFirstEditionReader dates lines as the first edition of the index does.
+func NewFirstEditionReader() *RecordReader {
+	r := &RecordReader{picker: NewPicker(TimeNames[:slices.Index(TimeNames, "date")+1])}
+	r.picker.firstEdition = true
+	return r
 }
 
 // NoTime stands for the time of a line that has none of its own.

@@ -50,11 +50,6 @@ func parseTime(text []byte) (at time.Time) {
 	if at.UnmarshalText(text) == nil {
 		return at
 	}
-	if space := bytes.LastIndexByte(text, ' '); space > dateBytes && !bytes.ContainsAny(text[dateBytes:], "+-") {
-		if offset, known := ZoneOffsets[string(text[space+1:])]; known {
-			text = append(text[:space:space], offset...)
-		}
-	}
 	date, clock := strings.ReplaceAll(string(text[:dateBytes]), "/", "-"), strings.ToUpper(strings.ReplaceAll(string(text[dateBytes+1:]), " ", ""))
 	if clock = strings.TrimSuffix(clock, "UTC"); strings.ContainsAny(clock, "+-") {
 		clock = strings.TrimRightFunc(clock, unicode.IsLetter) // The name of a zone adds nothing to its offset.
@@ -66,6 +61,15 @@ func parseTime(text []byte) (at time.Time) {
 		if at, err := time.Parse(layout, date+"T"+clock); err == nil {
 			return at
 		}
+	}
+	return time.Time{}
+}
+
+// parseZonedTime takes a time that ends in a space and the name of a zone.
+func parseZonedTime(text []byte) time.Time {
+	space := bytes.LastIndexByte(text, ' ')
+	if offset, known := ZoneOffsets[string(text[space+1:])]; known && space >= len(time.DateTime) {
+		return parseTime(append(text[:space:space], offset...))
 	}
 	return time.Time{}
 }

@@ -6,6 +6,7 @@ import (
 	"io"
 
 	"fernhill.example/quarry/internal/base/lineindex"
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
@@ -23,7 +24,7 @@ type surroundings struct {
 	sieve   sieve
 	// The lines before shown have been reported, or are not wanted. Those from there to owedTo belong behind the last match.
 	shown, owedTo int64
-	// unread is the last failure of ReadAt.
+	// unread is the first failure to read a long line.
 	unread error
 
 	blocks [cachedBlocks]struct {
@@ -92,22 +93,39 @@ func (a *surroundings) load(wanted int64) (err error) {
 	return nil
 }
 
-// ReadAt may read less than it is asked for.
-func (a *surroundings) ReadAt(buffer []byte, offset int64) (int, error) {
-	text, err := a.from(offset)
-	if err == nil {
-		err = a.segment.core.pace(a.segment.search)
+func (a *surroundings) gaps() gaps {
+	if a.segment.format() != nil {
+		return nil
 	}
-	if a.unread = cmp.Or(a.unread, err); len(text) == 0 && err == nil {
-		err = io.EOF
-	}
-	return copy(buffer, text), err
+	return a.segment.source.gaps
+}
+
+// longLine reads a line as a scanner does. Each read ends with a core.
+func (a *surroundings) longLine(m Match) io.Reader {
+	offset, end := m.Offset, m.Offset+m.Length
+	return readerFunc(func(buffer []byte) (int, error) {
+		if offset-m.Offset >= logline.MaxBytes {
+			offset += a.gaps().spareAt(offset)
+		}
+		text, err := a.from(offset)
+		if err == nil {
+			err = a.segment.core.pace(a.segment.search)
+		}
+		count := copy(buffer, text[:min(int64(len(text)), end-offset)])
+		if offset, a.unread = offset+int64(count), cmp.Or(a.unread, err); count == 0 && err == nil {
+			err = io.EOF
+		}
+		return count, err
+	})
 }
 
 // lineAt returns the line that begins at an offset, and where the next does. That is the same offset at the text's end.
 func (a *surroundings) lineAt(offset int64) (_ Match, next int64, _ error) {
 	m, last := Match{Key: a.segment.source.key, Offset: offset}, byte(0)
 	for a.head, next = a.head[:0], offset; ; {
+		if end := a.gaps().around(next).To; len(a.head) == MaxLineBytes && end > next {
+			m.Length, next, last = m.Length+end-next, end, 0
+		}
 		text, err := a.from(next)
 		part, _, ends := bytes.Cut(text, []byte("\n"))
 		if a.head = append(a.head, part[:min(len(part), MaxLineBytes-len(a.head))]...); len(part) > 0 {
@@ -128,6 +146,10 @@ func (a *surroundings) lineAt(offset int64) (_ Match, next int64, _ error) {
 // back returns the start of the line that lies some lines before another, but of none that has been shown.
 func (a *surroundings) back(offset, lines int64) (int64, error) {
 	for end := offset - 1; end > a.shown && lines > 0; {
+		if gap := a.gaps().around(end - 1); gap.From < end-1 {
+			end = gap.From
+			continue
+		}
 		start := max((end-1)/blockBytes*blockBytes, a.shown)
 		text, err := a.from(start)
 		if err != nil {
@@ -171,7 +193,7 @@ func (a *surroundings) matches(m Match, next int64) (passes bool, err error) {
 	if m.Length <= MaxLineBytes {
 		at, passes = a.sieve.judge(m.Line)
 	} else {
-		at, passes, err = a.sieve.judgeLong(m.Line, io.NewSectionReader(a, m.Offset, m.Length), a.segment.borrowLongLine)
+		at, passes, err = a.sieve.judgeLong(m.Line, a.longLine(m), a.segment.borrowLongLine)
 	}
 	return passes && a.sieve.inPeriod(lineindex.TimesAt(at), files.Range{From: m.Offset, To: next}), cmp.Or(err, a.unread, a.sieve.pattern.Err())
 }

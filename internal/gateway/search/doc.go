@@ -11,6 +11,7 @@
 //	search.go   cuts the rest into segments, has many scanned at once, and reports their matches in order
 //	scanner.go  scans one segment, window by window
 //	text.go     reads and decodes its bytes
+//	gaps.go     leaves out the zeros of a sparse file
 //	context.go  reads the lines around a match
 //	newest.go   takes the place of search.go's order if the newest lines are to come first
 //	shortlist.go keeps those

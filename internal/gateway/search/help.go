@@ -32,7 +32,7 @@ func (s *Service) help(ctx context.Context, share *Share) (*ShareDone, error) {
 	}
 	key := flow.Key(share.FlowKey)
 	r := s.newSearch(keyring.CountingAs(ctx, key), q)
-	defer r.own.claim.Release()
+	defer r.own.release()
 	pattern, err := r.compile()
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package search_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +12,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/pierrec/lz4/v4"
+
 	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/search"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -93,7 +98,12 @@ func TestNothingIsCompiledOrMatchedWithoutACore(t *testing.T) {
 func TestSearchesKeepToTheirShareOfLittleMemory(t *testing.T) {
 	play(t, rig.Shape{}, 1, func(s *story) {
 		line := `{"time":"2020-01-01T00:00:00Z","line":"` + strings.Repeat("x", 2<<20) + "\"}\n"
-		s.Must(s.Append("default/in/log.gz", packed([]byte(line+line))))
+		var stored bytes.Buffer
+		writer := lz4.NewWriter(&stored)
+		_, err := writer.Write([]byte(line + line))
+		s.Must(errors.Join(err, writer.Close()))
+		s.Must(s.Append("default/in/log.lz4", stored.Bytes()))
+		s.Must(s.Append("default/small", []byte("a line\n")))
 		s.service = search.NewService(s.Runtime, s.Files, budget.LeastBytes)
 		for _, newest := range []bool{false, true} {
 			q, holding, mostHolding, done := anyLine(), 0, 0, 0
@@ -101,7 +111,12 @@ func TestSearchesKeepToTheirShareOfLittleMemory(t *testing.T) {
 				q.ContextAfter = 1
 			}
 			task.Each(s.Runtime, 22, 22, func(int) {
-				_, err := s.service.Search(context.Background(), q, &watcher{atEach: func() {
+				_, err := s.service.Search(keyring.CountingAs(context.Background(), "greedy"), q, &watcher{atEach: func() {
+					usage, modest := s.limit("search_memory").Usage(), anyLine()
+					s.Check(usage.Held < usage.Capacity*7/10+10<<20, "one key holds %d bytes of %d", usage.Held, usage.Capacity)
+					modest.Prefix = "small"
+					_, err := s.service.Search(keyring.CountingAs(context.Background(), "modest"), modest, &collector{})
+					s.Must(err)
 					holding++
 					mostHolding = max(mostHolding, holding)
 					s.Sleep(10 * time.Second) // Its client has paused.
@@ -137,6 +152,40 @@ func TestARepetitiveLogGetsAnIndexThatRulesOut(t *testing.T) {
 				s.find(key, search.Query{Pattern: fmt.Sprintf(`\b%d\b`, 2e8+i), Period: files.Always}, 1)
 			}
 			s.Check(s.skipped > 19*int64(len(text)), "of %s, %d bytes in %d were skipped", key, s.skipped/20, len(text))
+		}
+	})
+}
+
+func TestGapsCostNextToNothingAndChangeNoAnswer(t *testing.T) {
+	play(t, rig.Shape{}, 1, func(s *story) {
+		const gap = 1 << 46
+		parts := []string{"first\nbegun", "ended\nbetween\n", "", "odd\nlast\n"}
+		for i, part := range parts {
+			if part != "" {
+				s.Must(s.Write([]catalog.Verb{catalog.Verb_VERB_APPEND, catalog.Verb_VERB_OVERWRITE}[min(i, 1)], "default/in/sparse", int64(i)*gap, []byte(part)))
+				s.Sleep(2 * time.Second)
+			}
+		}
+		// These are the offsets and lengths of its lines.
+		first, long, between, odd, last := "0 5", fmt.Sprint(6, gap-1), fmt.Sprint(gap+6, 7), fmt.Sprint(gap+14, 2*gap-11), fmt.Sprint(3*gap+4, 4)
+		lastWrite := s.Stat("default/in/sparse").ModifiedAt / 1e9 * 1e9
+		for _, c := range []struct {
+			search.Query
+			want []string
+		}{
+			{search.Query{Pattern: "t$"}, []string{first, last}},
+			{search.Query{Pattern: `^begun\x00+ended$|\x00odd`}, []string{long, odd}},
+			{search.Query{Pattern: "begunended"}, nil},
+			{search.Query{Pattern: `^(..)*$`}, []string{last}},
+			{search.Query{Pattern: "between", ContextBefore: 2, ContextAfter: 2}, []string{first, long, between, odd, last}},
+			{search.Query{Pattern: "e|f", Invert: true, Newest: true}, []string{last, odd}},
+			{search.Query{Period: files.Period{Since: lastWrite, Until: math.MaxInt64}}, []string{odd, last}},
+		} {
+			q := c.Query
+			q.Bucket, q.Limit, q.LimitPerFile, q.Period = "default", 1, math.MaxInt64, cmp.Or(q.Period, files.Always)
+			q.Encode = func(record []byte, m search.Match) []byte { return fmt.Append(record, m.Offset, m.Length) }
+			found, _, err := s.pages(q)
+			s.Check(err == nil && slices.Equal(found.records, c.want), "%+v: found %q and %v, want %q", c.Query, found.records, err, c.want)
 		}
 	})
 }

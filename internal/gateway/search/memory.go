@@ -3,6 +3,7 @@ package search
 import (
 	"context"
 	"sync/atomic"
+	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
@@ -12,7 +13,12 @@ import (
 // Searches have two parts of a gateway's memory. What one needs to go on at all is its own: it waits for that, and is refused
 // after five seconds. What only makes it quicker, such as the segments that are scanned ahead, it takes if there is some to spare.
 // So a search whose client has paused holds up no other with its work ahead.
-const ownBytes, aheadBytes = 640 << 20, 384 << 20
+const ownBytes, aheadBytes = 1152 << 20, 384 << 20
+
+// A search begins with what plain text needs. It prefers to wait until roomToGrow is free beside that, or many that have begun could all wait for a decoder.
+var firstNeeds = [uses]int64{forWalk: walkBytes + 1<<20, forPlan: 256 << 10, forSegment: 6 << 20, forRecord: 256 << 10}
+
+const roomToGrow = 16 << 20
 
 // use is one thing that a search needs memory of its own for.
 type use int
@@ -34,7 +40,9 @@ type ownMemory struct {
 	// growing guards the claim.
 	growing *flow.Limit
 	claim   flow.Claim
-	held    [uses]atomic.Int64
+	// anchor never waits. So a Limit takes no wait for a deadlock, which it would end by letting one key have all.
+	anchor flow.Claim
+	held   [uses]atomic.Int64
 	// turns gives the memory of a use to one borrower at a time.
 	turns [uses]*flow.Limit
 }
@@ -44,6 +52,28 @@ func (m *ownMemory) begin(rt task.Runtime, claim flow.Claim) {
 	for _, u := range []use{forPlan, forSegment, forLongLine} {
 		m.turns[u] = flow.NewSemaphore(rt, 1)
 	}
+}
+
+// admit claims the first needs.
+func (m *ownMemory) admit(ctx context.Context) error {
+	var sum int64
+	for u, bytes := range firstNeeds {
+		sum += bytes
+		m.held[u].Store(bytes)
+	}
+	const lastWait = time.Second
+	if m.claim.GrowWithin(ctx, sum+roomToGrow, longestWait-lastWait) == nil {
+		m.claim.Shrink(roomToGrow)
+	} else if err := m.claim.GrowWithin(ctx, sum, lastWait); err != nil {
+		return err
+	}
+	m.anchor = m.claim.Split(1)
+	return nil
+}
+
+func (m *ownMemory) release() {
+	m.claim.Release()
+	m.anchor.Release()
 }
 
 // need must be called without a core, and before the memory is taken.

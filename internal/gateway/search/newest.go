@@ -19,8 +19,8 @@ import (
 // each from the newest on, and leaves out all that cannot beat the lines it has.
 
 const (
-	// A round sorts as many files at once as fit into batchBytes.
-	batchBytes, candidateBytes = 16 << 20, 256
+	// A round sorts as many files at once as fit into its bytes, which depend on the gateway's memory.
+	leastRoundBytes, mostRoundBytes, candidateBytes = 4 << 20, 16 << 20, 256
 	// It scans a few files at once, and a few spans of each.
 	filesAtOnce, spansAtOnce = 4, 4
 )
@@ -44,7 +44,7 @@ type round struct {
 }
 
 func (r *search) newRound(most int64) *round {
-	return &round{search: r, shortlist: shortlist{before: r.newest.before, most: int(min(most, mostShortlisted))}}
+	return &round{search: r, shortlist: shortlist{before: r.newest.before, most: int(min(most, mostShortlisted)), mostBytes: int(r.roundBytes)}}
 }
 
 func (r *search) reportNewest(sink Sink) (done bool, err error) {
@@ -122,7 +122,7 @@ func (o *round) run() error {
 }
 
 func (o *round) nextBatch() (batch []candidate, _ error) {
-	for bytes := int64(0); bytes < batchBytes; {
+	for bytes := int64(0); bytes < o.roundBytes; {
 		s := o.sources.next(mostSegments)
 		if s == nil {
 			break

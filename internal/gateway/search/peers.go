@@ -189,7 +189,7 @@ func (r *search) planAnywhere(s *source) ([]span, error) {
 // assign chooses who is to scan a new segment. One at the start of a file stays here, as it may show that to be compressed.
 func (s *segment) assign() {
 	r := s.search
-	s.counts = len(r.helpers) > 0 && s.from > 0 && s.format() == nil && s.to-s.from >= r.peers.leastBytes
+	s.counts = len(r.helpers) > 0 && s.from > 0 && s.format() == nil && s.to-s.from >= r.peers.leastBytes && s.to-s.from <= segmentBytes
 	if s.counts && r.readBytes.Load() >= max(r.peers.fromBytes, r.aloneUntil.Load()) {
 		s.helper = r.leastBusy()
 	}

@@ -20,6 +20,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/search"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -188,6 +189,52 @@ func (r *rotator) searchMeanwhile(q search.Query) (collector, search.Outcome, er
 	return found, outcome, err
 }
 
+func TestOneRotationIsFoundBeforeWhicheverMessageOfASearchItComes(t *testing.T) {
+	play(t, rig.Shape{Shards: 4}, 1, func(s *story) {
+		s.AddGateway("gateway-2")
+		s.service = s.OtherGateway("gateway-2").Searches
+		for kind := range 4 {
+			for moment, rotated := 0, true; rotated; moment++ {
+				for name := range 3 { // Their shards differ.
+					q := anyLine()
+					if q.Prefix, q.Newest = fmt.Sprint(kind, "/", moment, "/", name, "/"), kind >= 2; !q.Newest {
+						q.Limit = 1
+					}
+					rotated = s.rotateAt(moment, []catalog.Verb{catalog.Verb_VERB_DELETE, catalog.Verb_VERB_TRUNCATE}[kind%2], q)
+				}
+			}
+		}
+	})
+}
+
+// rotateAt holds one message of a search back for a rotation. It reports whether the search had so many.
+func (s *story) rotateAt(moment int, verb catalog.Verb, q search.Query) bool {
+	s.Must(s.Append("default/"+q.Prefix+"log", []byte("wanted\n")))
+	s.Must(s.Append("default/"+q.Prefix+"z", []byte("one\ntwo\n")))
+	var rotating *task.Future[bool]
+	messages := 0
+	s.Carry = func(_ context.Context, from string, _ rpc.Message) error {
+		if from != "gateway-2" {
+			return nil
+		} else if messages++; messages != moment+1 {
+			return nil
+		}
+		rotating = task.Start(s.Runtime, func() (bool, error) {
+			s.Must(s.Append("default/"+q.Prefix+"log.1", []byte("wanted\n")))
+			change(s.Cluster, verb, q.Prefix+"log", "")
+			return true, nil
+		})
+		task.Sleep(context.Background(), s.Processes[from], 40*time.Millisecond)
+		return nil
+	}
+	found, _, err := s.pages(q)
+	if s.Carry = nil; rotating != nil {
+		_, _ = rotating.Result()
+	}
+	s.Check((err == nil || errors.Is(err, search.ErrChanged)) && strings.Contains(fmt.Sprint(found.records), "wanted"), "under %s it found %q, and ended with %v", q.Prefix, found.records, err)
+	return rotating != nil
+}
+
 func TestTheNewestLinesSayWhenACopyHasPassedTheirCursor(t *testing.T) {
 	play(t, rig.Shape{}, 1, func(s *story) {
 		for _, rotation := range []catalog.Verb{catalog.Verb_VERB_DELETE, catalog.Verb_VERB_TRUNCATE, 0} {
@@ -226,5 +273,20 @@ func TestTheNewestLinesComeAfterAnyNumberOfUndecodableFiles(t *testing.T) {
 			named[failure.Key], q.After = true, failure.Skip()
 		}
 		s.Check(len(named) == count && len(found.records) == 1, "%d files were named, and %q found", len(named), found.records)
+	})
+}
+
+func TestASearchInSeveralAnswersFindsACopyUnderAnEarlierKey(t *testing.T) {
+	knownbug.Open(t, "paged-search-misses-a-copy-under-an-earlier-key")
+	play(t, rig.Shape{}, 1, func(s *story) {
+		s.Must(s.Append("default/in/b.log", []byte("first\n")))
+		s.Must(s.Append("default/in/c.log", []byte("copied\n")))
+		r := &reader{}
+		_, err := r.answer(s.Cluster, "in/", 1)
+		s.Must(err)
+		s.Must(s.Append("default/in/archive/c.log.1", []byte("copied\n")))
+		change(s.Cluster, catalog.Verb_VERB_TRUNCATE, "in/c.log", "")
+		err = r.finish(s.Cluster, "in/", 1)
+		s.Check(slices.Contains(r.lines, "copied") || errors.Is(err, search.ErrIncomplete), "it found %q, and ended with %v", r.lines, err)
 	})
 }

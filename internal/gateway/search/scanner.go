@@ -47,6 +47,9 @@ type scanner struct {
 	key        string
 	encode     Encoder
 	borrowLine lender
+	// textFrom returns the text behind a part of one of the gaps.
+	gaps     gaps
+	textFrom func(offset int64) io.Reader
 	// lastStart is the greatest offset at which a line may begin. amidLine is set until the first one has begun.
 	lastStart int64
 	amidLine  bool
@@ -83,6 +86,7 @@ func (s *scanner) scan(ctx context.Context) (ended bool, err error) {
 			s.amidLine = false
 		case s.amidLine && len(s.unread) > 0:
 			s.skip(len(s.unread))
+			s.passGap()
 		case s.offset == 0 && bytes.HasPrefix(s.unread, []byte(byteOrderMark)):
 			s.skip(len(byteOrderMark))
 			s.lastStart = max(s.lastStart, s.offset)
@@ -121,6 +125,17 @@ func (s *scanner) record(f found) []byte {
 func (s *scanner) full() bool { return len(s.found) >= s.most || len(s.lines) >= len(s.room)+edgeBytes }
 
 func (s *scanner) skip(count int) { s.unread, s.offset = s.unread[count:], s.offset+int64(count) }
+
+// passGap leaves out most of the gap in which the unread bytes lie, if they do. It returns how much.
+func (s *scanner) passGap() int64 {
+	end := s.offset + int64(len(s.unread))
+	spare := s.gaps.spareAt(end)
+	if spare == 0 || s.err != nil || s.gaps.around(end).From > s.offset {
+		return 0
+	}
+	s.offset, s.text = s.offset+spare, s.textFrom(end+spare)
+	return spare
+}
 
 // read adds to the unread bytes. Behind the last start it reads the more, the longer that line has proved.
 func (s *scanner) read() {
@@ -204,6 +219,9 @@ type longLine struct {
 
 func (l *longLine) Read(buffer []byte) (int, error) {
 	s := l.scanner
+	if !l.ended && l.length >= logline.MaxBytes { // A shorter line is held whole.
+		l.length += s.passGap()
+	}
 	for !l.ended && len(s.unread) < len("\r\n") && s.err == nil {
 		s.read()
 	}

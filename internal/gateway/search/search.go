@@ -55,6 +55,8 @@ type Service struct {
 	searches, cores        *flow.Limit
 	ownMemory, aheadMemory *flow.Limit
 	patterns               *lru.Cache[string, *match.Pattern]
+	// roundBytes bounds a round's batch of files, and also its lines.
+	roundBytes int64
 	// peers is nil in a service that works alone.
 	peers *peers
 }
@@ -63,11 +65,11 @@ type Service struct {
 func NewService(rt task.Runtime, f *files.Service, memory budget.Memory) *Service {
 	patterns, _ := lru.New[string, *match.Pattern](rememberedPatterns) // It fails only for a size of zero.
 	return &Service{
-		rt: rt, files: f, patterns: patterns,
+		rt: rt, files: f, patterns: patterns, roundBytes: max(memory.Scale(budget.Searches, mostRoundBytes), leastRoundBytes),
 		searches:    flow.NewLimit(rt, flow.Config{Capacity: mostSearches, Queue: 256, Wait: longestWait}),
-		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: memory.Scale(budget.Searches, min(aheadBytes, int64(runtime.GOMAXPROCS(0))*32<<20))}),
+		aheadMemory: flow.NewLimit(rt, flow.Config{Capacity: min(memory.Scale(budget.Searches, aheadBytes), int64(runtime.GOMAXPROCS(0))*32<<20)}),
 		ownMemory:   flow.NewLimit(rt, flow.Config{Capacity: memory.Scale(budget.Searches, ownBytes), Queue: flow.Unbounded, Wait: longestWait}),
-		cores:       flow.NewLimit(rt, flow.Config{Capacity: int64(runtime.GOMAXPROCS(0)), Queue: flow.Unbounded, Wait: longestWait}),
+		cores:       flow.NewLimit(rt, flow.Config{Capacity: int64(min(task.Cores(), runtime.GOMAXPROCS(0))), Queue: flow.Unbounded, Wait: longestWait}),
 	}
 }
 
@@ -123,7 +125,7 @@ func (s *Service) Search(ctx context.Context, q Query, sink Sink) (outcome Outco
 	r := s.newSearch(ctx, q)
 	defer r.close()
 	defer cancel()
-	if err := r.own.need(ctx, forWalk, walkBytes); err != nil {
+	if err := r.own.admit(ctx); err != nil {
 		return outcome, err
 	}
 	pattern, err := r.compile()
@@ -302,5 +304,5 @@ func (r *search) close() {
 		r.cutting.Close()
 	}
 	r.sources.close()
-	r.own.claim.Release()
+	r.own.release()
 }

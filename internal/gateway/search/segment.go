@@ -112,7 +112,9 @@ func (s *segment) scanOn() (ended bool, err error) {
 		s.lineBuffer = s.search.buffers.Get(len(*s.buffer))
 		s.lines, s.key, s.encode = *s.lineBuffer, s.source.key, s.search.Encode
 		s.sieve, s.room, s.offset, s.lastStart = s.newSieve(), *s.buffer, s.from, s.to
-		s.borrowLine = s.borrowLongLine
+		if s.borrowLine = s.borrowLongLine; s.format() == nil {
+			s.gaps, s.textFrom = s.source.gaps, s.openStored
+		}
 		if s.most = mostFound; !s.search.Newest {
 			s.most = int(min(s.search.Limit, s.search.LimitPerFile, mostFound))
 		}

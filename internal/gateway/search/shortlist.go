@@ -10,8 +10,8 @@ import (
 	"fernhill.example/quarry/internal/base/logline"
 )
 
-// A round keeps at most so many lines, and so many bytes of them.
-const mostShortlisted, shortlistBytes = 1 << 16, 16 << 20
+// A round keeps at most so many lines.
+const mostShortlisted = 1 << 16
 
 // rank orders the lines of all files, by time first. Origin stands for one of a file's names, so that no rename, link or deletion of a name moves a line.
 type rank struct {
@@ -49,8 +49,8 @@ func (h *oldestFirst) Pop() any {
 
 // shortlist keeps the newest lines that rank below before. Many goroutines share it.
 type shortlist struct {
-	before rank
-	most   int
+	before          rank
+	most, mostBytes int
 
 	mu    sync.Mutex
 	lines oldestFirst
@@ -81,7 +81,7 @@ func (l *shortlist) offer(r rank, untimed bool, record func() []byte) {
 	}
 	line := ranked{r, record(), untimed}
 	heap.Push(&l.lines, line)
-	for l.bytes += len(line.record); len(l.lines) > l.most || l.bytes > shortlistBytes && len(l.lines) > 1; l.full = true {
+	for l.bytes += len(line.record); len(l.lines) > l.most || l.bytes > l.mostBytes && len(l.lines) > 1; l.full = true {
 		l.bytes -= len(heap.Pop(&l.lines).(ranked).record)
 	}
 	if l.full = l.full || len(l.lines) == l.most; l.full {
@@ -94,7 +94,7 @@ func (l *shortlist) bytesWith(lines int, bytes int64) int64 {
 	const bytesPerLine = 128
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	return int64(min(len(l.lines)+lines, l.most))*bytesPerLine + min(int64(l.bytes)+bytes, shortlistBytes)
+	return int64(min(len(l.lines)+lines, l.most))*bytesPerLine + min(int64(l.bytes)+bytes, int64(l.mostBytes))
 }
 
 // sorted ends the list's use.

@@ -24,6 +24,7 @@ type source struct {
 	size int64
 	// format is nil unless the file is compressed. Offsets then count its decoded bytes.
 	format *format
+	gaps   gaps
 	// The lines that begin in [from, to) are searched, and one does at from.
 	from, to int64
 	// spans are those of them that no index rules out. Segments have been cut up to cutTo, and the spans before that dropped.
@@ -68,7 +69,7 @@ func (s *source) length() int64 {
 func (s *source) segmentAt(r *search, p span, from int64) *segment {
 	next := &segment{search: r, source: s, from: from, to: p.To, limit: p.limit, first: from == p.From}
 	if s.format == nil && p.To-from > r.cutBytes {
-		next.to = from - from%r.cutBytes + r.cutBytes
+		next.to = min(s.gaps.around(from-from%r.cutBytes+r.cutBytes).To, p.To)
 	}
 	next.final = next.to == p.To
 	return next
@@ -148,6 +149,9 @@ func (s *source) narrow(ctx context.Context, at place, part files.Range) (err er
 	if part.From >= to {
 		return nil
 	}
+	if s.gaps, err = s.findGaps(); err != nil {
+		return err
+	}
 	switch s.format, err = s.findFormat(ctx, max(part.From, at.Offset)); {
 	case err != nil:
 	case s.format != nil:
@@ -169,7 +173,7 @@ func (s *source) startOfLine(ctx context.Context, offset int64) (int64, error) {
 		if newline := bytes.LastIndexByte(buffer[:count], '\n'); newline >= 0 || err != nil {
 			return before.From + int64(newline) + 1, err
 		}
-		offset = before.From
+		offset = s.gaps.around(before.From).From
 	}
 	return 0, nil
 }

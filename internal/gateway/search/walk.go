@@ -20,7 +20,7 @@ const (
 	// mostMoved bounds the renamed files that a search keeps in mind for one page.
 	mostMoved = 100_000
 	// walkBytes is for a search's pattern and its pages of names.
-	walkBytes = 3 << 20
+	walkBytes = 2 << 20
 )
 
 // stop is a file to search.

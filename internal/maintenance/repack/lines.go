@@ -10,7 +10,7 @@ import (
 	"fernhill.example/quarry/internal/storage/codec"
 )
 
-// indexEdition is what new indexes may be marked with.
+// indexEdition is the newest that all gateways can use.
 func (r *Repacker) indexEdition() uint32 {
 	if r.meta.Roster().Allows(protocol.SecondIndexEdition) {
 		return lineindex.Edition
@@ -61,14 +61,10 @@ func (o *output) indexLines() {
 	switch {
 	case o.key == nil:
 	case o.blocks == nil:
-		o.lines = &entry.ChunkLines{}
+		o.lines = &entry.ChunkLines{Edition: o.swap.indexEdition}
 	default:
 		var index []byte
-		room := lineindex.Room(len(o.plain), len(o.stored))
-		index, o.lines = lineindex.Build(o.plain, o.blocks.PlainEnds, room, [lineindex.KeyBytes]byte(o.key))
+		index, o.lines = lineindex.OfChunk(o.swap.indexEdition, o.plain, o.blocks.PlainEnds, len(o.stored), [lineindex.KeyBytes]byte(o.key))
 		o.stored = append(o.stored, index...)
-	}
-	if o.lines != nil {
-		o.lines.Edition = o.swap.indexEdition
 	}
 }

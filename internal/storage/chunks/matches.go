@@ -35,7 +35,7 @@ func Matches(chunk *entry.Chunk, plain []byte, times timeindex.Index) bool {
 func withIndexes(chunk *entry.Chunk, plain, data []byte, times timeindex.Index) []byte {
 	var lines []byte
 	if key := chunk.Lines.GetKey(); len(key) == lineindex.KeyBytes {
-		lines, _ = lineindex.Build(plain, chunk.Compression.GetPlainEnds(), lineindex.Room(len(plain), len(data)), [lineindex.KeyBytes]byte(key))
+		lines, _ = lineindex.OfChunk(chunk.Lines.Edition, plain, chunk.Compression.GetPlainEnds(), len(data), [lineindex.KeyBytes]byte(key))
 	}
 	if chunk.Times.GetIndexLength() == 0 {
 		times = nil
