@@ -35,5 +35,6 @@ const NamedRestripes = Hardening
 
 // NotedDownloads refuses an S3 delete by a key that has lately been served less of a growing file than it has now.
 const NotedDownloads = Hardening
+
 // SecondIndexEdition has an index know the fields within messages and more forms of time, and lets gateways share the searches that go by those.
 const SecondIndexEdition = Hardening
