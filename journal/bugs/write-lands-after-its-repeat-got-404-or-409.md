@@ -8,6 +8,6 @@
 
 **Fix.** From version 12 on, a shard remembers when each refused attempt began, and counts that as a later write against earlier attempts with the key ([the design](../one-age-for-a-request.md#a-refusal-is-a-later-write)).
 
-**Tests.** `TestNoAttemptLandsAfterItsRepeatWasRefused`, `TestAKeyCanBeUsedAgainRightAfterItsRefusal`.
+**Tests.** `TestNoAttemptLandsAfterItsRepeatWasRefused`, `TestAKeyCanBeUsedAgainRightAfterItsRefusal`, `TestNoDeleteOfABucketLandsAfterItsRepeatWasRefused`.
 
-**Cost.** A refusal leaves a receipt, as a success does. For about a second after it, each write in that shard probes the index of refusals. A keyed write to a missing bucket takes one commit, and gets 503 if that fails.
+**Cost.** A refusal leaves a receipt, as a success does. For some seconds after it, each write in that shard probes the index of refusals. A keyed write to a missing bucket takes one commit, and gets 503 if that fails.

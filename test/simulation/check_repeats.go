@@ -3,13 +3,21 @@ package simulation
 import (
 	"errors"
 	"fmt"
+	"time"
 
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/gateway/files"
 )
 
 // binds reports whether an operation's answer is a failure of its conditions that no other attempt may outlive.
 func (r *record) binds(o *operation) bool {
 	return o.request.IdempotencyKey != "" && errors.Is(o.err, files.ErrConditionFailed)
+}
+
+// stopsEarlierAttempts reports whether any refusal of a repeat keeps those from landing that were given up before it was sent.
+// That is not claimed of a run with an upgrade.
+func (r *record) stopsEarlierAttempts(gaveUp, sent time.Duration) bool {
+	return r.finishing.to == 0 && sent-gaveUp > 2*sender.Simultaneous
 }
 
 // checkRepeats holds that a key's first success, or the failure of its conditions, is the answer to each repeat,

@@ -33,12 +33,13 @@ func (c *cluster) conclude(o *operation, first answer) {
 	for unsure := false; !o.conclusive() && o.request.IdempotencyKey != ""; o.attempts++ {
 		unsure = unsure || o.unsure()
 		c.note("will repeat %v", o)
+		gaveUp := c.world.Elapsed()
 		if c.sleepBetween(0, 2*time.Second); c.keyIsSpent(o) {
 			o.err = errNoAnswer
 			break
 		}
-		sent := c.record.nextEvent()
-		if o.answer = c.attempt(o); o.refused() && unsure && !c.record.binds(o) {
+		sent, stopsEarlier := c.record.nextEvent(), c.record.stopsEarlierAttempts(gaveUp, c.world.Elapsed())
+		if o.answer = c.attempt(o); o.refused() && unsure && !c.record.binds(o) && !stopsEarlier {
 			// No earlier attempt had taken effect, or this one would have got its
 			// answer. But one of them still may.
 			late := *o

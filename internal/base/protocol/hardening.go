@@ -1,6 +1,6 @@
 package protocol
 
-// RefusedRepeats has a shard remember when a refused attempt began, and stop the earlier attempts with its idempotency key.
+// RefusedRepeats has a group remember when a refused attempt began, and stop the earlier attempts with its idempotency key.
 const RefusedRepeats = Hardening
 
 // SentFingerprints tells the repeat of a change of a bucket by what its client has sent, and not by the rules that a gateway makes of that.

@@ -6,6 +6,7 @@
 //	request.go   the lines of one request
 //	detail.go    what a request has asked for
 //	refusals.go  sums up refusals and admins' reads
+//	queue.go     the lines that wait, and whose turn it is
 //	writer.go    appends all of a gateway's lines to one file at a time
 //	line.go      a line's form, and its seal
 package audit

@@ -36,7 +36,7 @@ type writer struct {
 	room *flow.Limit
 
 	mu      sync.Mutex
-	waiting []*queued
+	waiting queue
 	// failure is that of the last append.
 	failure error
 
@@ -47,8 +47,10 @@ type writer struct {
 }
 
 type queued struct {
-	bucket string
-	text   []byte
+	bucket, key string
+	text        []byte
+	// number is its place in the order of all lines.
+	number uint64
 	// name and destination are those of a change that has yet to be made.
 	name, destination string
 	// makesRoom is set if that change may use the emergency space.
@@ -59,7 +61,7 @@ type queued struct {
 }
 
 func (w *writer) prepare(bucket string, line Line) *queued {
-	q := &queued{bucket: bucket, text: w.encode(line), durable: make(chan struct{})}
+	q := &queued{bucket: bucket, key: line.Key, text: w.encode(line), durable: make(chan struct{})}
 	if line.Status == Begun {
 		q.name, q.destination = line.Name, line.Destination
 	}
@@ -72,7 +74,7 @@ func (q *queued) weight() int64 { return int64(len(q.text) + queuedBytes) }
 func (w *writer) add(q *queued) (durable <-chan struct{}) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.waiting = append(w.waiting, q)
+	w.waiting.add(q)
 	signal(w.wake)
 	return q.durable
 }
@@ -160,21 +162,16 @@ func (w *writer) noteFailure(err error) {
 	}
 }
 
-// peek returns the oldest lines, as far as they are for one bucket.
 func (w *writer) peek() []*queued {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	count := 0
-	for bytes := 0; count < len(w.waiting) && bytes < batchBytes && w.waiting[count].bucket == w.waiting[0].bucket; count++ {
-		bytes += len(w.waiting[count].text) + sealBytes
-	}
-	return slices.Clone(w.waiting[:count])
+	return w.waiting.peek()
 }
 
 func (w *writer) drop(batch []*queued) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	w.waiting = slices.Delete(w.waiting, 0, len(batch))
+	w.waiting.drop(batch)
 	for _, q := range batch {
 		q.claim.Release()
 	}
@@ -223,7 +220,7 @@ func (w *writer) store(ctx context.Context, name string, size int64, lines []byt
 		return err
 	}
 	w.mu.Lock()
-	makesRoom := slices.ContainsFunc(w.waiting, func(q *queued) bool { return q.makesRoom })
+	makesRoom := w.waiting.makesRoom()
 	w.mu.Unlock()
 	if !makesRoom {
 		return err

@@ -9,6 +9,8 @@ import (
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -25,5 +27,20 @@ func TestARepeatIsKnownByWhatWasSent(t *testing.T) {
 
 		c.Must(put("old", nil, time.Hour)) // The last release leaves the fingerprint of the rules.
 		c.Must(put("old", []byte("text"), time.Hour))
+	})
+}
+
+func TestNoDeleteOfABucketLandsAfterItsRepeatWasRefused(t *testing.T) {
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		ctx, call := context.Background(), buckets.Call{Bucket: "logs", IdempotencyKey: "key"}
+		c.Must(c.Buckets.Put(ctx, buckets.Call{Bucket: "logs"}, nil))
+		c.Must(c.Append("logs/a", []byte("line")))
+		first := c.Abandoned()
+		c.Check(errors.Is(c.Buckets.Delete(ctx, call), buckets.ErrNotEmpty), "the repeat was not refused")
+		_, err := c.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_DELETE, Name: "logs/a"})
+		c.Must(err)
+		err = c.Buckets.Delete(first, call)
+		c.Check(errors.Is(err, meta.ErrSuperseded) && c.Buckets.Find(ctx, "logs") == nil, "the first attempt got %v", err)
+		c.Must(c.Buckets.Delete(ctx, call))
 	})
 }

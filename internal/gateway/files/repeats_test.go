@@ -85,7 +85,7 @@ func TestNoAttemptLandsAfterItsRepeatWasRefused(t *testing.T) {
 				end()
 				err = send(first, request)
 				c.Check(errors.Is(err, meta.ErrSuperseded) && textOf(c, written) == "", "seed %d, turn %d: after %v, the first attempt got %v", seed, turn, cause.refusal, err)
-				c.Must(attemptVia(context.Background(), c, fmt.Sprint("gateway-", 1+random.IntN(2)), request, false))
+				c.Must(send(context.Background(), request))
 				c.Check(textOf(c, written) == "late", "seed %d, turn %d: the key is used up", seed, turn)
 			}
 		})
@@ -99,11 +99,11 @@ func TestAKeyCanBeUsedAgainRightAfterItsRefusal(t *testing.T) {
 			cause := passingCauses[turn%len(passingCauses)]
 			request, _, end := cause.begin(c, fmt.Sprint("default/turn-", turn), putText)
 			for i := range 4 {
-				err := attemptVia(context.Background(), c, fmt.Sprint("gateway-", 1+i%2), request, false)
+				err := attemptVia(context.Background(), c, fmt.Sprint("gateway-", 1+i%2), request, turn%8 < 4)
 				c.Check(errors.Is(err, cause.refusal), "turn %d: attempt %d got %v", turn, i, err)
 			}
 			end()
-			c.Must(attemptVia(context.Background(), c, "gateway-1", request, false))
+			c.Must(attemptVia(context.Background(), c, "gateway-1", request, turn%8 < 4))
 		}
 	})
 }

@@ -26,9 +26,9 @@ var retries = map[catalog.Outcome]func(*committer, context.Context, *group) erro
 	catalog.Outcome_OUTCOME_CHECK_PREVIOUS_SHARDS: (*committer).checkPreviousShards,
 	catalog.Outcome_OUTCOME_FENCED:                (*committer).stageAgain,
 	catalog.Outcome_OUTCOME_UNAUDITED:             (*committer).announce,
+	catalog.Outcome_OUTCOME_SUPERSEDED:            (*committer).reconsider,
 	// Only a write by itself comes to the rest.
 	catalog.Outcome_OUTCOME_TOO_LATE:     (*committer).reconsider,
-	catalog.Outcome_OUTCOME_SUPERSEDED:   (*committer).reconsider,
 	catalog.Outcome_OUTCOME_LEAVES_TRASH: (*committer).leaveTrash,
 	catalog.Outcome_OUTCOME_CHECK_COPIES: func(c *committer, ctx context.Context, g *group) error {
 		return c.checkAgain(ctx, g.writes[0], g.redirect.DemandedCheck)
@@ -69,12 +69,22 @@ func (c *committer) stageAgain(ctx context.Context, g *group) error {
 	return nil
 }
 
+// reconsider concludes the writes that are late indeed.
 func (*committer) reconsider(ctx context.Context, g *group) error {
-	// A put that yields is placed before a change that has been answered. Its receipt would tell a
-	// repeat that it came after that, and its conditions would be checked against a later state.
-	w := g.writes[0]
-	g.redirect.MayYield = g.redirect.MayYield && w.request.IdempotencyKey == "" && !w.request.Conditions.Any()
-	return w.term.Reconsider(ctx, g.redirect)
+	g.writes = slices.DeleteFunc(g.writes, func(w *write) bool {
+		if w.failure != nil || !meta.IsLate(w.result.Outcome) {
+			return false
+		}
+		// A put that yields is placed before a change that has been answered. Its receipt would tell a
+		// repeat that it came after that, and its conditions would be checked against a later state.
+		w.result.MayYield = w.result.MayYield && w.request.IdempotencyKey == "" && !w.request.Conditions.Any()
+		err := w.term.Reconsider(ctx, w.result)
+		if err != nil {
+			w.conclude(nil, err)
+		}
+		return err != nil
+	})
+	return nil
 }
 
 func (*committer) leaveTrash(_ context.Context, g *group) error {

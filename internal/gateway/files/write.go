@@ -160,6 +160,11 @@ func (w *write) takeReply() {
 	}
 }
 
+func (w *write) hasLanded() bool {
+	w.takeReply()
+	return w.failure == nil && w.result.Outcome == catalog.Outcome_OUTCOME_DONE
+}
+
 // isBatched is true of a write that others of its request must not overtake.
 func (w *write) isBatched() bool { return w.attempt != 0 }
 

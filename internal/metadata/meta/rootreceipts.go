@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/kv"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
@@ -144,7 +145,7 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	case command.Deadline != 0 && !now.IsZero() && now.UnixNano() > command.Deadline:
 		response.Lateness = catalog.Outcome_OUTCOME_TOO_LATE
 		return
-	case command.AwaitedAt != 0 && command.AwaitedAt < last.beganAt:
+	case command.AwaitedAt != 0 && command.AwaitedAt < max(last.beganAt, refusedAt(w, command, now)):
 		response.Lateness = catalog.Outcome_OUTCOME_SUPERSEDED
 		return
 	case last.holdsOff(now, command):
@@ -164,6 +165,7 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 		return
 	}
 	if m.roster = before.Apply(command); m.roster == before && !before.Meets(command) {
+		m.noteRefused(w, index, issued, command)
 		return
 	}
 	if command.Subject != "" {
@@ -177,6 +179,28 @@ func (m *rootMachine) applyOnce(w kv.Writer, index uint64, now time.Time, comman
 	}
 	keepReceipt(w, index, issued, key, command.Receipt)
 	response.Receipt = command.Receipt
+}
+
+// refusalsOf is a subject of a key's own. Its record has the latest attempt that was refused, which supersedes the earlier ones.
+func refusalsOf(command *roster.Command) []byte {
+	return append([]byte{subjectSpace, 0}, command.Receipt.Key...)
+}
+
+// refusedAt is when that attempt began, or zero if there was none or the clocks have been set back since.
+func refusedAt(r kv.Reader, command *roster.Command, now time.Time) int64 {
+	if beganAt := loadSubject(r, refusalsOf(command)).beganAt; beganAt <= now.UnixNano() {
+		return beganAt
+	}
+	return 0
+}
+
+func (m *rootMachine) noteRefused(w kv.Writer, index uint64, issued time.Time, command *roster.Command) {
+	if !m.roster.Allows(protocol.RefusedRepeats) || command.BeganAt == 0 {
+		return
+	}
+	subject := refusalsOf(command)
+	w.Set(subject, subjectRecord{beganAt: max(command.BeganAt, loadSubject(w, subject).beganAt), latest: latest{index: index}}.encode())
+	w.Set(append(binary.BigEndian.AppendUint64([]byte{receiptQueue}, index), subjectSpace), dated(issued, subject))
 }
 
 func keepReceipt(w kv.Writer, index uint64, issued time.Time, key []byte, receipt *roster.Receipt) {
