@@ -95,6 +95,10 @@ func (s site) changesSettings() {
 	must(c.PutBucketCors(t.Context(), &s3.PutBucketCorsInput{Bucket: logs, CORSConfiguration: &types.CORSConfiguration{CORSRules: rules}}))(t)
 	s.awaitDetail("https://viewer.example")
 
+	s.Gateway(0).Do(t, "PUT", "/v1/files/logs/lasting", nil, "Quarry-TTL: 1000").Want(t, 200)
+	s.Gateway(0).Do(t, "POST", "/v1/files/logs/lasting?expiry", nil, "Quarry-TTL: 2000", "Quarry-TTL-Anchor: same").Want(t, 200)
+	s.awaitDetail(`"ttl_anchor":"same"`)
+
 	var many []string
 	for i := range 100 {
 		many = append(many, fmt.Sprintf(`{"prefix": "%0200d/", "ttl_seconds": 86400}`, i))

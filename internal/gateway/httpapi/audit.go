@@ -95,7 +95,7 @@ func describeExpiry(expiry *entry.Expiry) map[string]any {
 	case expiry.At != 0:
 		return map[string]any{"expires": formatTime(expiry.At)}
 	}
-	return map[string]any{"ttl_seconds": time.Duration(expiry.Ttl).Seconds(), "ttl_anchor": anchorNames[expiry.Anchor]}
+	return map[string]any{"ttl_seconds": time.Duration(expiry.Ttl).Seconds(), "ttl_anchor": strings.ToLower(strings.TrimPrefix(expiry.Anchor.String(), "ANCHOR_"))}
 }
 
 func (x *exchange) answerNoContent() {
