@@ -25,4 +25,4 @@ A refusal that no shard has made (a missing bucket, a copy's missing source), or
 The root group keeps a refused attempt as a subject of its key's own.
 
 **Not covered.** A 429 records nothing, as it must cost less than the request. Nor does an ingest into a missing bucket, or a 400 for a damaged body.
-Two attempts that arrive within 40 ms of each other count as simultaneous.
+Two attempts that arrive within 40 ms of each other count as simultaneous, and one that a proxy holds back whole looks new.

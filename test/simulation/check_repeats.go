@@ -15,9 +15,9 @@ func (r *record) binds(o *operation) bool {
 }
 
 // stopsEarlierAttempts reports whether any refusal of a repeat keeps those from landing that were given up before it was sent.
-// That is not claimed of a run with an upgrade.
-func (r *record) stopsEarlierAttempts(gaveUp, sent time.Duration) bool {
-	return r.finishing.to == 0 && sent-gaveUp > 2*sender.Simultaneous
+// Only a long run dates its requests: in any other, one that has lain in a gateway looks new. An upgrade begins without that promise.
+func (c *cluster) stopsEarlierAttempts(gaveUp, sent time.Duration) bool {
+	return c.long && c.record.finishing.to == 0 && sent-gaveUp > 2*sender.Simultaneous
 }
 
 // checkRepeats holds that a key's first success, or the failure of its conditions, is the answer to each repeat,

@@ -38,7 +38,7 @@ func (c *cluster) conclude(o *operation, first answer) {
 			o.err = errNoAnswer
 			break
 		}
-		sent, stopsEarlier := c.record.nextEvent(), c.record.stopsEarlierAttempts(gaveUp, c.world.Elapsed())
+		sent, stopsEarlier := c.record.nextEvent(), c.stopsEarlierAttempts(gaveUp, c.world.Elapsed())
 		if o.answer = c.attempt(o); o.refused() && unsure && !c.record.binds(o) && !stopsEarlier {
 			// No earlier attempt had taken effect, or this one would have got its
 			// answer. But one of them still may.
