@@ -1,6 +1,8 @@
 package copying
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"hash/crc32"
 	"io"
@@ -31,6 +33,32 @@ func (s *Sum) ReadBack(stored Bytes, size int64, written Sum) error {
 	if *s != written {
 		return ErrMiswritten
 	}
+	return nil
+}
+
+// HashSparsely gives a hash each block that has more than zeros, with its offset.
+// So holes cost nothing, and equal bytes give the same sum wherever their holes are.
+func (b *Bytes) HashSparsely(hash io.Writer, size int64) error {
+	buffer := make([]byte, min(size, compareBytes))
+	for offset := int64(0); offset < size; offset += compareBytes {
+		if end, isHole := b.stretchAt(offset, size); isHole {
+			offset += max(end-offset-1, 0) / compareBytes * compareBytes
+		}
+		block := buffer[:min(size-offset, compareBytes)]
+		for filled := int64(0); filled < int64(len(block)); {
+			end, _ := b.stretchAt(offset+filled, size)
+			piece := block[filled:min(end-offset, int64(len(block)))]
+			if err := b.readAt(piece, offset+filled); err != nil {
+				return err
+			}
+			filled += int64(len(piece))
+		}
+		if bytes.Count(block, []byte{0}) < len(block) {
+			_, _ = hash.Write(binary.BigEndian.AppendUint64(nil, uint64(offset)))
+			_, _ = hash.Write(block)
+		}
+	}
+	_, _ = hash.Write(binary.BigEndian.AppendUint64(nil, uint64(size)))
 	return nil
 }
 

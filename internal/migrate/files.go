@@ -50,6 +50,9 @@ func (c *copier) copyFiles(ctx context.Context, files []*original) error {
 		if err := each(ctx, len(attempts), func(ctx context.Context, i int) error { return c.confirmPublicNames(ctx, attempts[i].original) }); err != nil {
 			return fromSource(err)
 		}
+		if err := each(ctx, len(attempts), func(ctx context.Context, i int) error { return c.from.findHoles(ctx, attempts[i].original) }); err != nil {
+			return fromSource(err)
+		}
 		if err := c.put(ctx, attempts, try); err != nil {
 			return err
 		}
@@ -142,7 +145,7 @@ func (c *copier) put(ctx context.Context, attempts []*attempt, try int) error {
 			byName[name] = a
 		}
 		a.settleNames()
-		a.file = restore.File{Description: a.Description, Size: a.size, Times: a.times, CopyOf: c.from.noteOn(a.original), RuleIsGuessed: !c.from.exports()}
+		a.file = restore.File{Description: a.Description, Size: a.size, Holes: a.holes, Times: a.times, CopyOf: c.from.noteOn(a.original), RuleIsGuessed: !c.from.exports()}
 		if a.file.RuleSlides = c.from.version < protocol.SlidingRules; c.mends {
 			a.file.Description = copying.Mended(a.Description, c.from.rules)
 		}

@@ -40,7 +40,9 @@ type original struct {
 	id, version string
 	size        int64
 	times       []byte
-	links       int
+	// holes are left out of what is read.
+	holes []client.ByteRange
+	links int
 	// listed are the names under which it has been found so far.
 	listed []string
 	// ownExpiry is set if it is not known what the expiry counts from.
@@ -195,8 +197,14 @@ func describeAll(ctx context.Context, c *client.Client, names []string, like cli
 func (s *Source) open(ctx context.Context, file *original) (io.ReadCloser, error) {
 	if file.size == 0 {
 		return http.NoBody, nil
+	} else if file.holes != nil {
+		return s.openAroundHoles(ctx, file), nil
 	}
-	reader, err := copying.FileOf(s.client, file.listed[0]).OpenRange(ctx, 0, file.size)
+	return s.openRange(ctx, file, client.ByteRange{Length: file.size})
+}
+
+func (s *Source) openRange(ctx context.Context, file *original, part client.ByteRange) (io.ReadCloser, error) {
+	reader, err := copying.FileOf(s.client, file.listed[0]).OpenRange(ctx, part.Offset, part.Length)
 	if err != nil {
 		return nil, err
 	}

@@ -89,11 +89,11 @@ func (s *Source) sum(ctx context.Context, file *original) ([]byte, error) {
 		return nil, err
 	}
 	defer content.Close()
-	return sum(copying.Bytes{Reader: content}, file.size)
+	return sum(copying.Bytes{Reader: content, Holes: file.holes}, file.size)
 }
 
 func sum(content copying.Bytes, size int64) ([]byte, error) {
 	hash := sha256.New()
-	err := content.Hash(hash, size)
+	err := content.HashSparsely(hash, size)
 	return hash.Sum(nil), err
 }
