@@ -17,6 +17,9 @@ type ChangesPage struct {
 	Next string `json:"next"`
 	// Stale means that the feed no longer reaches back to the cursor. Only a [Client.Census] can then tell what has changed.
 	Stale bool `json:"stale,omitempty"`
+	// Restarted comes with Stale if all replicas of some shard have started anew since. They may have gone back to a copy
+	// of their folders, so a file that was read before may since have grown by other bytes.
+	Restarted bool `json:"restarted,omitempty"`
 }
 
 // Gone is a file that has been deleted, or has expired.

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 const (
@@ -92,7 +94,9 @@ func (c *chain) save(ctx context.Context, kind kind, h header) error {
 	if err := c.check(ctx, c.head); err != nil {
 		return err
 	}
-	h.Protocol = c.state.Protocol
+	if h.Protocol = c.state.Protocol; h.Protocol >= protocol.BackupHistories {
+		h.Since = c.state.since
+	}
 	sent, err := c.archive.writeIndex(ctx, name, h, c.pending.writeTo)
 	if c.sent += sent; err == nil {
 		err = c.check(ctx, name)

@@ -33,7 +33,7 @@ func (d differences) clear() {
 
 // compare takes what the state has of a file, which may be nil, and what the cluster has.
 func (d differences) compare(f *file, c client.Counted) {
-	if f.names() != nil && f.rewrite == c.RewriteVersion && f.Size == c.Size && f.Stamp == c.Stamp && f.Modified.Equal(c.Modified) {
+	if f.hasContentOf(c) && f.Stamp == c.Stamp {
 		return
 	}
 	has := client.Content{FileID: c.FileID, RewriteVersion: c.RewriteVersion}
@@ -41,6 +41,11 @@ func (d differences) compare(f *file, c client.Counted) {
 		has.Size = content.size
 	}
 	d.changed.Put(fileKey(c.FileID), want{client.Wanted{Content: has, Earlier: f.earlier()}, max(c.Size-has.Size, 0)})
+}
+
+// hasContentOf may be called on nil.
+func (f *file) hasContentOf(c client.Counted) bool {
+	return f.names() != nil && f.rewrite == c.RewriteVersion && f.Size == c.Size && f.Modified.Equal(c.Modified)
 }
 
 // scan takes a census, and lists all buckets. An unchanged file costs a line in each, and no request.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -107,8 +108,14 @@ func (f *fetcher) fetchAll(ctx context.Context, batch []client.Wanted) error {
 		var again []client.Wanted
 		var refusal error
 		next, before := 0, f.progress
+		checkHistory := sync.OnceValue(func() error { return f.round.checkHistory(ctx) })
 		err := f.round.Client.Export(ctx, batch, func(file *client.Exported, bytes io.Reader) error {
 			wanted := &batch[next]
+			if file.From > 0 || len(file.Unchanged) > 0 || f.chain.has(file.FileID, file.RewriteVersion) > 0 {
+				if err := checkHistory(); err != nil {
+					return err
+				}
+			}
 			err := f.take(wanted, file, bytes)
 			if file.Refusal != nil && (errors.Is(err, client.ErrUnavailable) || errors.Is(err, client.ErrOverloaded)) {
 				again, refusal = append(again, *wanted), err

@@ -28,6 +28,8 @@ type header struct {
 	Protocol uint32 `json:"protocol,omitzero"`
 	// Cluster is the one whose files the ids name.
 	Cluster string `json:"cluster"`
+	// Since is a cursor of the history that all content so far belongs to (restarts.go). It needs protocol.BackupHistories.
+	Since string `json:"since,omitempty"`
 	// The rest is only in a point. All that was committed before Began is in it.
 	Began   time.Time                 `json:"began,omitzero"`
 	Buckets map[string]jsontext.Value `json:"buckets,omitempty"`

@@ -72,7 +72,7 @@ func (j *Job) Round(ctx context.Context) (Summary, error) {
 			}
 		}
 		summary, err := r.run(ctx)
-		for errors.Is(err, errOvertaken) {
+		for errors.Is(err, errOvertaken) || errors.Is(err, errRestarted) {
 			summary, err = r.run(ctx)
 		}
 		j.Full = j.Full && err != nil
@@ -145,6 +145,9 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	}
 	r.private = nil
 	cursor, err := r.Client.ChangesCursor(ctx)
+	if err == nil {
+		err = r.enterHistory(ctx, cursor)
+	}
 	if err != nil {
 		return Summary{}, err
 	}

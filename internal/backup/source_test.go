@@ -37,6 +37,8 @@ type source struct {
 	feed      []uint64
 	takeovers []string
 	stale     bool
+	// floor is the feed's length at the last restart.
+	floor int
 	// meanwhile, if set, precedes each request.
 	meanwhile func()
 }
@@ -183,6 +185,8 @@ func (s *source) changes(from, to string) (page client.ChangesPage) {
 	switch {
 	case from == "stale":
 		return client.ChangesPage{Stale: true}
+	case first < s.floor:
+		return client.ChangesPage{Stale: true, Restarted: true}
 	case s.stale:
 		page.Next = "stale"
 	}
@@ -211,7 +215,7 @@ func (s *source) export(wanted client.Wanted, to *bytes.Buffer) {
 	switch {
 	case !there:
 		file = client.Exported{Refusal: &client.Error{Code: client.ErrNotFound}}
-	case wanted.FileID == id && wanted.RewriteVersion == f.rewrite && wanted.Size > 0:
+	case wanted.FileID == id && wanted.RewriteVersion == f.rewrite && wanted.Size > 0 && wanted.Size <= c.Size:
 		file.From = wanted.Size
 	case wanted.Earlier != nil && wanted.Earlier.RewriteVersion+1 == f.rewrite:
 		file.Unchanged = []client.ByteRange{{Length: min(f.unchanged, sharedBlockBytes-9)}}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -69,6 +70,9 @@ type state struct {
 	// segments has the encoded extents and times of long files.
 	segments    *scratch.Table[string]
 	lastSegment uint64
+
+	// since is the last Since, or a point's Cursor if its version has none.
+	since string
 
 	lines int64
 	// brief keeps only what the next round needs, and so does not grow with the history.
@@ -247,7 +251,7 @@ func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) err
 		if x.Cluster != s.Cluster {
 			s.files.Clear()
 			s.claims.Clear()
-			s.header, s.count = x.header, 0
+			s.header, s.count, s.since = x.header, 0, ""
 		}
 		if err := x.eachBatch(s.blocks, func(lines []*line) error {
 			for _, l := range lines {
@@ -263,6 +267,7 @@ func (a *Archive) replay(ctx context.Context, h *history, last id, s *state) err
 		if x.name.kind != stepKind && x.Buckets != nil {
 			s.header = x.header
 		}
+		s.since = cmp.Or(x.Since, x.Cursor, s.since)
 	}
 	return s.space.Err()
 }

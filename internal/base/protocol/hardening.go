@@ -18,6 +18,9 @@ const PowerlessGuests = Hardening
 // NamedClients refuses a client that does not name itself whatever could make it drop a retention or an index setting.
 const NamedClients = Hardening
 
+// BackupHistories has each index of a backup say which history of its cluster it belongs to.
+const BackupHistories = Hardening
+
 // Refills lets an admin put a file's lost bytes back, even into a retained one, if they match its chunks' records.
 const Refills = Hardening
 

@@ -18,8 +18,10 @@ type Changes struct {
 	Names []string
 	// Next takes the place of the first cursor for the following page. It is nil on the last.
 	Next Cursor
-	// Stale is set, and nothing else, if some feed no longer reaches back to the cursor.
+	// Stale is set if some feed no longer reaches back to the cursor.
 	Stale bool
+	// Restarted comes with it if some shard has begun a timeline since.
+	Restarted bool
 }
 
 // ChangesCursor returns a cursor that lies behind all that was committed before the call, and before all that begins after it.
@@ -49,6 +51,22 @@ func (s *Service) Takeovers(ctx context.Context, from Cursor) (Changes, error) {
 
 var errOtherCursor = fmt.Errorf("%w: a cursor must be one that this cluster has given", ErrInvalid)
 
+// explainStale goes by the floors: a timeline's lies above all earlier places, and below all its own.
+func (s *Service) explainStale(ctx context.Context, from Cursor) (Changes, error) {
+	for i, place := range from {
+		answer, err := s.meta.Ask(ctx, uint32(i+1), catalog.SummaryQuery())
+		if err != nil {
+			return Changes{}, err
+		} else if place != done && place <= answer.Summary.Floor {
+			return Changes{Stale: true, Restarted: true}, nil
+		}
+	}
+	return Changes{Stale: true}, nil
+}
+
+// done is a place that no feed has. It stands for a shard that has been read to the end.
+const done = 0
+
 func (s *Service) readChanges(ctx context.Context, from Cursor, queryFor func(i int) *catalog.Changes) (page Changes, _ error) {
 	if len(from) != s.meta.Shards() {
 		return page, errOtherCursor
@@ -58,7 +76,6 @@ func (s *Service) readChanges(ctx context.Context, from Cursor, queryFor func(i 
 		return page, err
 	}
 	defer permit.Release()
-	const done = 0 // No feed has this place.
 	next := slices.Clone(from)
 	for i := range next {
 		for query := queryFor(i); next[i] != done; {
@@ -68,8 +85,10 @@ func (s *Service) readChanges(ctx context.Context, from Cursor, queryFor func(i 
 			}
 			query.From = next[i]
 			answer, err := s.meta.Ask(ctx, uint32(i+1), query.CloneVT().Query())
-			if err != nil || answer.StaleCursor {
-				return Changes{Stale: err == nil}, err
+			if err != nil {
+				return Changes{}, err
+			} else if answer.StaleCursor {
+				return s.explainStale(ctx, from)
 			}
 			page.Files, page.Gone = append(page.Files, answer.Counted...), append(page.Gone, answer.Deleted...)
 			for _, listed := range answer.Listed {

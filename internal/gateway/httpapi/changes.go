@@ -74,7 +74,7 @@ func (x *exchange) answerChanges(changes files.Changes, err error) error {
 	if err != nil {
 		return err
 	}
-	page := client.ChangesPage{Files: countedFiles(changes.Files), Names: changes.Names, Next: formatCursor(changes.Next), Stale: changes.Stale}
+	page := client.ChangesPage{Files: countedFiles(changes.Files), Names: changes.Names, Next: formatCursor(changes.Next), Stale: changes.Stale, Restarted: changes.Restarted}
 	for _, file := range changes.Gone {
 		page.Gone = append(page.Gone, client.Gone{FileID: file})
 	}

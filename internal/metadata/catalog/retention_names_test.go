@@ -206,6 +206,10 @@ func TestNoLinkTrashOrImportGetsRoundTheRules(test *testing.T) {
 		h.change(&Change{Target: &Target{Name: "b/x"}, Writer: 1, Chunks: []*NewChunk{h.chunk(r.slab, 7)}})
 		h.rebind(Verb_VERB_LINK, "b/x", "b/y")
 		h.rebind(rapid.SampledFrom([]Verb{Verb_VERB_LINK, Verb_VERB_RENAME}).Draw(t, "first verb"), "b/y", "c/x")
+		if rapid.Bool().Draw(t, "only a trash is left") {
+			h.setTrash("c", time.Hour)
+			h.change(&Change{Verb: Verb_VERB_DELETE, Target: &Target{Name: "c/x"}, RulesCheck: h.rulesCheck})
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"write": r.write, "name": r.name, "name again": r.name, "adjust": r.adjust, "continue a copy": r.continueCopy,
 			"configure": r.configure, "configure again": r.configure,
