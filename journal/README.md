@@ -72,6 +72,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [searching](search.md)
 - [an index of lines](line-index.md)
 - [searching shipped lines and compressed files](searching-envelopes.md)
+- [making `done` and "no match" true](complete-searches.md)
 - [syncing folders](sync.md)
 - [a typed name is one file or one folder](one-name.md)
 - [a store keeps the access of the timeline that it has witnessed](former-access.md)

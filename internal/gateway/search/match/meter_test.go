@@ -11,7 +11,7 @@ func TestSlowMatchingIsPacedWithinALineAndCanBeStopped(t *testing.T) {
 	t.Parallel()
 	for pattern, line := range map[string]string{
 		`(?:.?){1000}[a-f].{30}[A-Z]`:     strings.Repeat("a", 2000),
-		strings.Repeat("ab", 500) + "bba": strings.Repeat("ab", 10_000),
+		strings.Repeat("ab", 500) + "bba": strings.Repeat("ab", 50_000),
 	} {
 		p, err := Compile(pattern)
 		if err != nil {

@@ -5,8 +5,8 @@ import "bytes"
 // samples runs of sampleBytes each tell which bytes are rare in a text.
 const samples, sampleBytes = 16, 256
 
-// bytesPerStep is how many a search for one byte passes in a step of the meter.
-const bytesPerStep = 32
+// A search for one byte passes bytesPerStep in a step of the meter, which hears of it after each stretchBytes.
+const bytesPerStep, stretchBytes = 32, 4 << 10
 
 // probe finds a literal by its rarest byte, which the processor looks for in 32 bytes at a time.
 // A letter of either case takes two probes.
@@ -65,20 +65,31 @@ func (p *probe) next(text []byte, from int, m *meter) int {
 		return p.found
 	}
 	p.found = len(text)
-	for last := len(text) - len(p.text); from <= last; from++ {
-		skipped := bytes.IndexByte(text[from+p.index:last+p.index+1], p.rare)
-		if skipped < 0 {
-			m.spend(int64(last-from) / bytesPerStep)
+	for last := len(text) - len(p.text); from <= last; from += stretchBytes {
+		to := min(last, from+stretchBytes-1)
+		at, misses := p.find(text, from, to)
+		if !m.spend(int64(misses*len(p.text) + (at-from)/bytesPerStep)) {
 			break
-		} else if !m.spend(int64(skipped/bytesPerStep + len(p.text))) {
-			break
-		}
-		if from += skipped; !p.loose && p.begins(text[from:]) || p.loose && p.surrounds(text, from+p.index) {
-			p.found = from
+		} else if at <= to {
+			p.found = at
 			break
 		}
 	}
 	return p.found
+}
+
+// find returns the first place of the literal in [from, to], or else the next, and how often the rare byte has stood without it.
+func (p *probe) find(text []byte, from, to int) (at, misses int) {
+	for ; from <= to; from, misses = from+1, misses+1 {
+		skipped := bytes.IndexByte(text[from+p.index:to+p.index+1], p.rare)
+		if skipped < 0 {
+			break
+		}
+		if from += skipped; !p.loose && p.begins(text[from:]) || p.loose && p.surrounds(text, from+p.index) {
+			return from, misses
+		}
+	}
+	return to + 1, misses
 }
 
 // hasAny looks at another text than the probes' own.
