@@ -33,22 +33,23 @@ var (
 // A meta node's shares.
 var (
 	// StoreCache is the key-value store's blocks and memtables.
-	StoreCache = meta.share(56, 200)
+	StoreCache = meta.share(48, 200)
 	// RecordCache is the names, entries and holds that the shards have used lately.
 	RecordCache = meta.share(16, 64)
 	// DecodedRecords is the latest of those, decoded.
-	DecodedRecords = meta.share(48, 2048)
+	DecodedRecords = meta.share(32, 2048)
 	// RecentChanges is the names that have lately changed, for those who follow a prefix.
-	RecentChanges = meta.share(24, 1024)
+	RecentChanges = meta.share(16, 1024)
 	// HotFiles is the files that are being appended to. Half of it is for the versions of them that open views keep alive.
 	HotFiles = meta.share(80, 384)
-	// WriteBack is what has been applied, and has yet to reach the store. It follows from the
-	// length of the log's segments, which shrink with it, and from HotFiles.
-	WriteBack = meta.share(112, 448)
+	// Applying is the records that long runs of commands have decoded, as in a replay.
+	Applying = meta.share(64, 4096)
+	// WriteBack is what has been applied, and has yet to reach the store.
+	WriteBack = meta.share(96, 2048)
 	// UnflushedLog is the committed entries that the store would lack after a crash, so it bounds a replay too.
 	UnflushedLog = meta.share(96, 1024)
 	// KeptLog is the entries before those, which each replica keeps in case a peer lags.
-	KeptLog = meta.share(48, 384)
+	KeptLog = meta.share(32, 384)
 	// AbsentLog is what a leader keeps beyond that for replicas that lag or are down, and CatchUpLog for those that it has sent a snapshot.
 	AbsentLog  = meta.share(32, 1024)
 	CatchUpLog = meta.share(96, 2048)

@@ -5,6 +5,8 @@ import (
 	"sync"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -18,7 +20,21 @@ const (
 	longestStretch, pauseFactor = time.Millisecond, 4
 	// longRunBytes of commands take longer to apply than it takes to wake another worker.
 	longRunBytes = 1 << 10
+	// Shorter runs than countedRunBytes wait for no memory.
+	countedRunBytes = 16 << 10
 )
+
+// applyingBytes is how many bytes of commands may be applied at once. A run keeps each record that it touches
+// decoded until its end, so a replay of all groups at once would need far more memory than the run that wrote its log.
+func applyingBytes(memory budget.Memory) int64 {
+	const decodedPerByte = 32
+	return memory.Of(budget.Applying) / decodedPerByte
+}
+
+func (h *Host) longestRun() int64 {
+	const runsAtOnce = 4
+	return min(maxApplyingBytes, applyingBytes(h.config.Memory)/runsAtOnce)
+}
 
 // appliers runs the appliers of all groups. Waking a thread costs more than applying a few
 // commands, so one worker goes through all the groups that have something to apply. It calls
@@ -51,9 +67,9 @@ func (a *applier) submit(j job) {
 	defer p.mu.Unlock()
 	a.queue = append(a.queue, j)
 	a.queuedBytes += bytesOf(j)
-	// The library hands over no more than maxApplyingBytes at a time, so a delay before each
+	// The library hands over no more than longestRun at a time, so a delay before each
 	// such run would cap a follower's speed below its leader's.
-	a.awaited = a.awaited || !j.canWait || a.queuedBytes >= maxApplyingBytes/4
+	a.awaited = a.awaited || !j.canWait || a.queuedBytes >= int(p.host.longestRun())/4
 	p.place(a)
 }
 
@@ -135,7 +151,7 @@ func (p *appliers) serveDelayed(ctx context.Context) {
 
 // run does an applier's jobs. The caller holds the mutex, which is released meanwhile.
 func (p *appliers) run(a *applier) {
-	jobs, long := a.queue, a.queuedBytes >= longRunBytes
+	jobs, bytes, long := a.queue, int64(a.queuedBytes), a.queuedBytes >= longRunBytes
 	a.queue, a.queuedBytes, a.awaited = nil, 0, false
 	p.mu.Unlock()
 	for _, j := range jobs {
@@ -144,7 +160,12 @@ func (p *appliers) run(a *applier) {
 	if long {
 		p.callWorker()
 	}
+	room := p.host.applying.Claim(flow.NoKey)
+	if bytes >= countedRunBytes {
+		_ = room.Grow(context.Background(), min(bytes, p.host.longestRun())) // A semaphore refuses nobody.
+	}
 	goesOn := a.do(jobs)
+	room.Release()
 	p.host.flushMessages()
 	p.mu.Lock()
 	if goesOn {

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/sidefile"
@@ -71,9 +72,11 @@ func (b *replicaBuffer) steady() bool {
 	return b.host.rt.Elapsed() < time.Duration(b.host.load.steadyUntil.Load())
 }
 
-// share is how much the buffer may hold before it is due.
+// share is how much the buffer may hold before it is due. Its applier waits at twice that.
 func (b *replicaBuffer) share() int {
-	return max(int(bufferedSegments*b.host.config.SegmentBytes)/max(len(b.host.allGroups()), 1), (logPerRewritten+1)*b.backlog().Rewritten)
+	config, groups := &b.host.config, max(len(b.host.allGroups()), 1)
+	wanted := max(int(bufferedSegments*config.SegmentBytes)/groups, (logPerRewritten+1)*b.backlog().Rewritten)
+	return min(wanted, int(config.Memory.Of(budget.WriteBack))/2/groups)
 }
 
 // stretchedSegmentBytes is how far the log should grow until the next checkpoint, for what each of those writes anew.

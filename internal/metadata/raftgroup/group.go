@@ -123,7 +123,7 @@ func newGroup(h *Host, id uint32, log *replicaLog, state *State) *group {
 		Applied:                   state.Index,
 		AsyncStorageWrites:        true,
 		MaxSizePerMsg:             maxAppendBytes,
-		MaxCommittedSizePerReady:  maxApplyingBytes,
+		MaxCommittedSizePerReady:  uint64(h.longestRun()),
 		MaxUncommittedEntriesSize: maxUncommittedBytes,
 		MaxInflightMsgs:           maxInflightAppends,
 		MaxInflightBytes:          maxInflightBytes,

@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/budget"
+	"fernhill.example/quarry/internal/base/kv"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/raftgroup"
 )
@@ -52,4 +54,43 @@ func TestALogKeepsToItsShareWhileItsStoreIsNotFlushed(t *testing.T) {
 			c.sleep(time.Second)
 		}
 	})
+}
+
+// runCounter is a machine that notes the longest run of commands between two write-backs.
+type runCounter struct {
+	raftgroup.Machine
+	bytes   int
+	longest *int
+}
+
+func (r *runCounter) Apply(w kv.Writer, index uint64, now time.Time, command []byte) any {
+	r.bytes += len(command)
+	*r.longest = max(*r.longest, r.bytes)
+	return r.Machine.Apply(w, index, now, command)
+}
+
+func (r *runCounter) Flush(w kv.Writer) {
+	r.bytes = 0
+	r.Machine.Flush(w)
+}
+
+func TestAReplayInLittleMemoryGoesInShortRuns(t *testing.T) {
+	if _, err := playSeed(1, 1, func(c *cluster) {
+		n, longest := c.nodes[0], 0
+		c.segmentBytes, c.adapt = 64<<20, func(_ *node, config *raftgroup.Config) {
+			newMachine := config.NewMachine
+			config.Memory, config.NewMachine = budget.LeastBytes, func(group uint32, state kv.Reader) raftgroup.Machine {
+				return &runCounter{Machine: newMachine(group, state), longest: &longest}
+			}
+		}
+		c.crash(n)
+		c.start(n)
+		c.save(c.settle(n), 100, 32<<10)
+		c.crash(n)
+		c.start(n)
+		c.converge(n)
+		c.check(longest > 256<<10 && longest < 1<<20, "the longest run had %d bytes", longest)
+	}); err != nil {
+		t.Fatal(err)
+	}
 }
