@@ -215,22 +215,31 @@ func (p *prefixFollower) tend(ctx context.Context) {
 				f.run(ctx, requests, f.stream)
 			})
 		case f.needsReading():
-			turns := p.catchingUp
-			if f.isNew {
-				turns = p.starting
-			}
-			f.stop, f.isNew = nil, false
-			p.running.Go(func() {
-				turns <- struct{}{}
-				defer func() { <-turns }()
-				f.run(ctx, ctx, f.catchUp)
-			})
+			p.startCatchingUp(ctx, f)
 		default:
 			f.stop = nil
 			f.busy.Store(false)
 			delete(p.due, f)
 		}
 	}
+}
+
+// startCatchingUp lets a new file pass the queue while a reader is free for that. So a flood of new files does not hold up the next one.
+func (p *prefixFollower) startCatchingUp(ctx context.Context, f *followedFile) {
+	passes := f.isNew && len(p.starting) < mostStarting
+	f.stop, f.isNew = nil, false
+	if passes {
+		p.starting <- struct{}{}
+	}
+	p.running.Go(func() {
+		turns := p.starting
+		if !passes {
+			turns = p.catchingUp
+			turns <- struct{}{}
+		}
+		defer func() { <-turns }()
+		f.run(ctx, ctx, f.catchUp)
+	})
 }
 
 func (p *prefixFollower) forgetDeparted() {
