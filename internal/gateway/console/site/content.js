@@ -17,6 +17,7 @@ const players = [
 ];
 
 const report = (id, text) => (byId(id).textContent = legible(text));
+const reportUpload = (text, failed) => Object.assign(byId('uploaded'), { textContent: legible(text), className: failed ? 'bad' : 'quiet' });
 
 let offers = new AbortController();
 
@@ -29,10 +30,16 @@ async function sharePlaylist(bucket, key, seconds, signal) {
   return (await gateway.sharePrefix(bucket, scope, seconds, signal)) + encodeURIComponent(key.slice(scope.length));
 }
 
+// A player or a download would not say why its URL is refused.
+const checkShared = (url, signal) => gateway.probe(url, signal).catch((error) => {
+  throw error.status === 403 || error.status === 404 ? new Error(`It cannot be opened from here: ${error.message}. A link to another bucket's file opens only under its name there.`) : error;
+});
+
 async function play(bucket, key, type, tag, signal) {
   const share = /mpegurl/i.test(type) || /\.m3u8$/i.test(key) ? sharePlaylist : gateway.shareFile;
   const src = await share(bucket, key, playSeconds, signal);
   if (!src) return;
+  await checkShared(src, signal);
   const player = html(tag, { src, controls: '', autoplay: '', alt: legible(key) });
   player.onerror = () => signal.aborted || report('file-note', 'This browser cannot play it.');
   byId('player').replaceChildren(player);
@@ -44,7 +51,9 @@ const endings = new Map([['gzip', ['.gz', /\.(t?gz|gzip|svgz)$/i]], ['zstd', ['.
 async function download(bucket, key, encoding, signal) {
   const [ending, present] = endings.get(encoding?.toLowerCase()) ?? ['', /$/];
   const name = key.slice(folderOf(key).length) + (present.test(key) ? '' : ending);
-  html('a', { href: `${await gateway.shareFile(bucket, key, downloadSeconds, signal)}?download`, download: name }).click();
+  const url = await gateway.shareFile(bucket, key, downloadSeconds, signal);
+  await checkShared(url, signal);
+  html('a', { href: `${url}?download`, download: name }).click();
 }
 
 // withdrawContent ends what offerContent has begun.
@@ -64,30 +73,38 @@ export function offerContent(bucket, key, headers) {
   Object.assign(byId('download'), { hidden: false, onclick: () => download(bucket, key, encoding, signal).catch(failed) });
 }
 
+const otherNames = (headers) => Number(headers?.get('Quarry-Other-Names') ?? 0);
+
 // uploadOne reports whether the file was stored.
 async function uploadOne(bucket, key, file) {
-  const progress = (share) => report('uploaded', `Uploading ${file.name}: ${Math.floor(100 * share)} %`);
+  const progress = (share) => reportUpload(`Uploading ${file.name}: ${Math.floor(100 * share)} %`);
   const found = await gateway.describe(bucket, key).catch((error) => (error.status === 404 ? undefined : Promise.reject(error)));
+  const retained = found?.get('Quarry-Retained-Until');
+  if (Date.parse(retained) > Date.parse(found?.get('Date'))) throw new Error(`it is retained until ${retained}, and cannot be replaced`);
   const expiry = found?.has('Quarry-Expires-At') ? ` It expires at ${found.get('Quarry-Expires-At')}. The new file will expire only as the bucket's rules say.` : '';
-  const others = Number(found?.get('Quarry-Other-Names') ?? 0);
+  const others = otherNames(found);
   const links = others > 0 ? ` It has ${plural(others, 'other name')}, whose content changes too.` : '';
   if (found && !confirm(`Replace ${legible(key)}?${links}${expiry}`)) return false;
-  await gateway.put(bucket, key, file, found ? { 'If-Match': found.get('ETag') } : { 'If-None-Match': '*' }, progress);
+  if (found && otherNames(await gateway.describe(bucket, key)) > others) throw new Error('it has got another name meanwhile');
+  const unchanged = found && { 'If-Match': found.get('ETag'), ...(others === 0 && { 'Quarry-If-Only-Name': 'true' }) };
+  await gateway.put(bucket, key, file, unchanged ?? { 'If-None-Match': '*' }, progress);
   return true;
 }
 
 async function upload(files) {
   const { bucket, prefix = '' } = here();
   const outcomes = [];
+  let failed = false;
   byId('upload').disabled = true;
   for (const file of files) {
     const key = folderOf(prefix) + file.name;
     const stored = await uploadOne(bucket, key, file).catch((error) => error);
+    failed ||= stored instanceof Error;
     outcomes.push(stored instanceof Error ? `${key} failed: ${stored.message}.` : `${key} was ${stored ? 'stored' : 'left as it is'}.`);
     if (stored === true && here().bucket === bucket) location.replace(link({ key }));
   }
   byId('upload').disabled = false;
-  report('uploaded', outcomes.join(' '));
+  reportUpload(outcomes.join(' '), failed);
   if (here().view === 'logs' && !here().live) searchAgain();
 }
 

@@ -2,7 +2,7 @@
 
 import { offerContent, withdrawContent } from './content.js';
 import { byId, figure, html, legendEntry } from './dom.js';
-import { bytes, clock, count, legible, plural } from './format.js';
+import { bytes, clock, count, day, legible, plural } from './format.js';
 import * as gateway from './gateway.js';
 import { kindOf, kinds, Pieces } from './pieces.js';
 import { drawStrip } from './strip.js';
@@ -39,8 +39,8 @@ function showFacts({ headers, extents, tier, links }) {
     figure('Size', bytes(Number(headers.get('Quarry-Size'))), `version ${headers.get('Quarry-Version')}`),
     figure('Pieces', count(extents.length), `on ${plural(new Set(extents.flatMap((extent) => extent.stores)).size, 'store')}`),
     figure('Tier', tier, plural(links, 'name')),
-    figure('Expires', expires ? clock(expires) : 'never', expires ? new Date(expires).toDateString() : ''),
-    ...(retained ? [figure('Retained until', clock(retained), new Date(retained).toDateString())] : []),
+    figure('Expires', expires ? clock(expires) : 'never', expires ? day(expires) : ''),
+    ...(retained ? [figure('Retained until', clock(retained), day(retained))] : []),
   );
   const counts = kinds.map(() => 0);
   for (const extent of extents) counts[kindOf(extent)]++;

@@ -7,6 +7,7 @@ export const roughly = (number) => compact.format(number);
 export const percent = (share) => `${(100 * share).toFixed(share < 0.1 ? 1 : 0)} %`;
 export const seconds = (span) => (span < 1 ? `${threeDigits.format(1000 * span)} ms` : `${threeDigits.format(span)} s`);
 export const clock = (time) => new Date(time).toLocaleTimeString('en-GB');
+export const day = (time) => new Date(time).toLocaleDateString('en-GB', { year: 'numeric', month: 'short', day: 'numeric', timeZoneName: 'short' });
 export const plural = (number, noun) => `${count(number)} ${noun}${number === 1 ? '' : 's'}`;
 
 export function bytes(size) {

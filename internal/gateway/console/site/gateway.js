@@ -1,6 +1,7 @@
 // The console's requests, which are those of docs/api.md.
 
 const requestTimeout = 30_000;
+const readyTimeout = 4000;
 
 export class Refusal extends Error {
   constructor(status, message) {
@@ -19,14 +20,24 @@ const inPlainWords = (words) => (error) => {
 
 const brokeOff = inPlainWords('the answer broke off');
 
-async function request(method, target, signal = AbortSignal.timeout(requestTimeout)) {
-  const response = await fetch(target, { method, headers: authorization(), signal, cache: 'no-store' }).catch(inPlainWords('the gateway cannot be reached'));
+async function request(method, target, signal = AbortSignal.timeout(requestTimeout), headers = authorization()) {
+  const response = await fetch(target, { method, headers, signal, cache: 'no-store' }).catch(inPlainWords('the gateway cannot be reached'));
   if (!response.ok) {
+    if (method === 'HEAD' && response.status !== 404) await request('GET', target, signal, { ...headers, Range: 'bytes=0-0' }); // Only the answer to a GET has the reason.
     const problem = await response.json().catch(() => {});
     throw new Refusal(response.status, problem?.message ?? `the gateway answered ${response.status}`);
   }
   const json = () => response.json().catch(inPlainWords("the answer broke off, or is not a gateway's"));
   return { headers: response.headers, body: response.body, json };
+}
+
+// probe fails as a read of a shared URL would.
+export const probe = (url, signal) => request('HEAD', url, signal, {});
+
+// whyUnready returns the gateway's own word on why it cannot serve, if it has one, and fails if it does not answer.
+export async function whyUnready() {
+  const response = await fetch('/readyz', { signal: AbortSignal.timeout(readyTimeout), cache: 'no-store' });
+  return response.ok ? undefined : (await response.text()).trim();
 }
 
 // The whole name is one segment of the path, or the browser would resolve a key such as "../a".

@@ -33,8 +33,9 @@ export function addLines(records, owner) {
   return pane.lastChild?.lastChild;
 }
 
-function removeLine(line) {
+export function removeLine(line) {
   const section = line.parentNode;
+  if (!section) return;
   line.remove();
   if (section.childElementCount > 1) return;
   if (section === pane.lastChild) lastKey = undefined;
@@ -47,10 +48,12 @@ export function removeLines(owner) {
 
 export const amendLine = (element, record) => element.replaceChildren(...lineOf(record).childNodes);
 
-// whileFollowing makes a change, drops the oldest lines, and keeps the end in sight if it was.
+// whileFollowing makes a change, drops the oldest lines, and keeps the end in sight if it was. It reports whether it has dropped any.
 export function whileFollowing(change) {
   const atEnd = pane.scrollHeight - pane.scrollTop - pane.clientHeight < 40;
   change();
-  for (const line of [...pane.querySelectorAll('p')].slice(0, -keptLines)) removeLine(line);
+  const dropped = [...pane.querySelectorAll('p')].slice(0, -keptLines);
+  dropped.forEach(removeLine);
   if (atEnd) pane.scrollTop = pane.scrollHeight;
+  return dropped.length > 0;
 }

@@ -106,7 +106,10 @@ export function watchLogs(place) {
   byId('more-lines').hidden = true;
   byId('log-name').textContent = legible(key ? `${bucket}/${key}` : `${bucket}/${prefix}…`);
   Object.assign(byId('whole-folder'), { href: link({ key: '' }), hidden: !key });
-  const subject = { bucket, prefix, key, since, pattern: grep && !exact ? `(?i)${grep}` : grep, invert: grep && invert && 'true', fields: fieldsIn(fields) };
+  const subject = { bucket, prefix, key, since, pattern: grep && !exact ? `(?i)${grep}` : grep, invert: invert && 'true', fields: fieldsIn(fields) };
+  if (invert && !grep) return note('"Not matching" needs a pattern. It does not apply to fields.');
+  if (fields && !exact) warn('Fields always match case.');
+  if (live && (order || by)) warn('Live shows lines as they are stored, without the lines around them.');
   if (live) follow(subject);
   else if (key || grep || fields || order === 'newest' || since || until) showPage({ ...subject, until, arrangement: arrangementOf(place) }, { after: '', lines: 0, skipped: 0 }, watcher.signal);
   else note('Choose a file. For all files under this prefix, give a pattern or a time, or press Live.');

@@ -81,20 +81,25 @@ function showFailure({ status, message }) {
   if (status === 401) signOut('That is not a token of this cluster, or it has expired.');
   else if (status === 403) signOut('That key cannot read, so the console has nothing to show it.');
   else if (byId('console').hidden) signOut(`Not signed in: ${message}.`);
-  else showSilence();
+  else showTrouble(status ? message : undefined);
 }
 
-function showSilence() {
-  const silence = 'The gateway does not answer';
-  showHealth('bad', silence);
-  byId('refusal').textContent = `${silence}. Waiting…`;
+function showTrouble(reason = 'the gateway does not answer') {
+  const text = legible(reason[0].toUpperCase() + reason.slice(1));
+  showHealth('bad', text);
+  byId('refusal').textContent = `${text}. Waiting…`;
   Object.assign(byId('sign-in'), { hidden: !byId('console').hidden, inert: true });
 }
 
 async function watchStatus() {
   for (; sessionStorage.getItem('token'); await sleep(statusPause)) {
-    const overdue = setTimeout(showSilence, statusPatience);
+    let waiting = true;
+    const overdue = setTimeout(async () => {
+      const reason = await gateway.whyUnready().catch(() => {});
+      if (waiting) showTrouble(reason);
+    }, statusPatience);
     await refresh();
+    waiting = false;
     clearTimeout(overdue);
   }
 }

@@ -2,8 +2,9 @@
 // So the feed tells which files have grown, and a search of each from its last write brings the new lines.
 
 import { Feed } from './feed.js';
+import { count } from './format.js';
 import * as gateway from './gateway.js';
-import { addLines, amendLine, keptLines, removeLines, whileFollowing } from './lines.js';
+import { addLines, amendLine, keptLines, removeLine, removeLines, whileFollowing } from './lines.js';
 
 const leadIn = 10_000;
 const mostLinesAtOnce = 100_000;
@@ -20,6 +21,8 @@ function namesCopyOf(key, names) {
 }
 
 const isOlder = (time, other) => Date.parse(time) < Date.parse(other);
+
+const endOf = ({ offset, line, length, base64 }) => offset + (length ?? (base64 ? atob(base64) : new TextEncoder().encode(line)).length);
 
 export class Tail {
   #subject;
@@ -153,6 +156,7 @@ export class Tail {
       do {
         const { lines, next, error } = await gateway.search({ ...subject, since: mark.since }, { limit: mostLinesAtOnce, after }, signal);
         if (error && (!error.skip || error.status >= 500)) throw new Error(error.message);
+        if (!after && !error) this.#withdraw(lines, mark);
         this.#show(lines, mark);
         if (error?.code === 'file_changed') return; // The next look shows what has become of it.
         if (error) this.#warn(`${key} is left out: ${error.message}`);
@@ -178,16 +182,26 @@ export class Tail {
     } else {
       this.#warn(`${key} was rewritten, so lines may repeat or be missing.`);
     }
-    Object.assign(mark, { rewrite, firstLine, size: 0, shownBytes: 0, offset: -1 });
+    Object.assign(mark, { rewrite, firstLine, size: 0, shownBytes: 0, offset: -1, mayLackEnd: false });
+  }
+
+  // withdraw removes a line that lacked its end, and is not found again now that its file has grown.
+  #withdraw(lines, mark) {
+    if (!mark.mayLackEnd || lines.some(({ offset }) => offset === mark.offset)) return;
+    whileFollowing(() => removeLine(mark.element));
+    Object.assign(mark, { mayLackEnd: false, offset: mark.offset - 1 });
   }
 
   #show(lines, mark) {
-    const fresh = lines.filter(({ offset }) => offset > mark.offset && offset >= mark.shownBytes).slice(-keptLines);
+    const fresh = lines.filter(({ offset }) => offset > mark.offset && offset >= mark.shownBytes);
     const finished = lines.find(({ offset }) => offset === mark.offset); // It may have lacked its end.
-    whileFollowing(() => {
+    const last = fresh.at(-1) ?? finished;
+    const dropped = whileFollowing(() => {
       if (finished) amendLine(mark.element, finished);
-      if (fresh.length > 0) Object.assign(mark, { element: addLines(fresh, mark), offset: fresh.at(-1).offset });
+      if (fresh.length > 0) Object.assign(mark, { element: addLines(fresh.slice(-keptLines), mark), offset: last.offset });
     });
+    if (last) mark.mayLackEnd = endOf(last) >= mark.file.size && !compressed.test(mark.file.key);
+    if (dropped || fresh.length > keptLines) this.#warn(`Only the last ${count(keptLines)} lines are kept here. Search for the earlier ones.`);
   }
 }
 
