@@ -295,6 +295,12 @@ func plantedOutageBugs() []plantedBug {
 // plantedUpgradeBugs each skip the gate of the cluster's version.
 func plantedUpgradeBugs() []plantedBug {
 	return []plantedBug{
+		{"a gateway has a refusal noted before the upgrade has finished", `has passed the gate`, []edit{
+			{"gateway/files/refusals.go", "Allows(protocol.RefusedRepeats)", "Allows(protocol.Oldest)"},
+		}},
+		{"a shard stores a new field that nobody has sent", `has passed the gate: it is in a replica's records`, []edit{
+			{"metadata/catalog/repeats.go", "a.GetBeganAt() == 0 || !l.summary.Allows(protocol.RefusedRepeats)", "false"},
+		}},
 		{"a shard adopts its leader's version, not the cluster's", `gave up on a sound disk: .*too old`, []edit{
 			{"maintenance/upgrade/upgrade.go", "version := client.Roster().ClusterVersion", "var version uint32\nfor _, n := range client.Roster().Nodes { version = max(version, n.NewestVersion) }"},
 		}},
