@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"hash"
+	"slices"
 )
 
 // Input is one of the things that a repack consumes.
@@ -44,6 +45,20 @@ func (d Digest) Changed(other Digest) (input Input, changed bool) {
 		}
 	}
 	return 0, false
+}
+
+// Differs reports whether one input is not the same in two digests of equal length.
+func (d Digest) Differs(other Digest, input Input) bool {
+	return !bytes.Equal(d[input*hashBytes:][:hashBytes], other[input*hashBytes:][:hashBytes])
+}
+
+// WithSettingsOf returns a digest that has another's expiry, horizon, links and tier.
+func (d Digest) WithSettingsOf(other Digest) Digest {
+	const from, to = InputExpiry * hashBytes, InputExtents * hashBytes
+	if len(d) != len(other) {
+		return d
+	}
+	return slices.Concat(d[:from], other[from:to], d[to:])
 }
 
 // DigestOf digests the range of a file that ends at end and has these extents.

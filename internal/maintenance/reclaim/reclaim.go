@@ -16,6 +16,7 @@ import (
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
@@ -171,6 +172,11 @@ func (s *shardGC) localWork(term uint64, pendingGC *catalog.PendingGC) (commands
 	for _, lapsed := range s.timers.advance(term, s.Runtime.Elapsed(), pendingGC.Leases) {
 		s.Logger.Info("a lease has lapsed", "shard", s.shard, "holder", lapsed.Holder)
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_ExpireLease{ExpireLease: lapsed}})
+	}
+	if s.Meta.Roster().Allows(protocol.NotedSilences) {
+		for _, note := range s.timers.worthNoting(pendingGC.Leases) {
+			commands = append(commands, &catalog.Command{Kind: &catalog.Command_NoteSilence{NoteSilence: note}})
+		}
 	}
 	for _, slab := range pendingGC.ReleasableHolds {
 		commands = append(commands, &catalog.Command{Kind: &catalog.Command_ReleaseHold{ReleaseHold: slab}})

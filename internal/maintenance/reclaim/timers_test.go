@@ -1,6 +1,7 @@
 package reclaim
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -37,5 +38,28 @@ func TestALeaseLapsesOnlyAfterOneLeaderHasWatchedItsWholeLength(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+// The model adds up the whole steps of each term.
+func TestASilenceAddsUpOverTermsThatAreLongEnoughForARenewal(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 200 {
+		var now, counted time.Duration
+		held := &catalog.Lease{Holder: 1, RenewedAt: 7}
+		for term, lapsed := uint64(1), false; !lapsed; term++ {
+			var timers leaseTimers // Each term has another leader.
+			length := time.Duration(random.IntN(30)) * time.Second
+			for watched := time.Duration(0); watched <= length && !lapsed; watched, now = watched+time.Second, now+time.Second {
+				lapsed = len(timers.advance(term, now, []*catalog.Lease{held})) > 0
+				if want := watched >= silenceStep && counted+watched >= lease.Length; lapsed != want {
+					t.Fatalf("after %v in earlier terms and %v in this one, lapsed is %v", counted, watched, lapsed)
+				}
+				for _, note := range timers.worthNoting([]*catalog.Lease{held}) {
+					held = note
+				}
+			}
+			counted += length.Truncate(silenceStep)
+		}
 	}
 }

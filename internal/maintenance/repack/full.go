@@ -32,8 +32,9 @@ const (
 )
 
 var (
-	errStarved = errors.New("the stores' emergency space is used up")
-	errStuck   = errors.New("some of the slab cannot be moved")
+	errStarved   = errors.New("the stores' emergency space is used up")
+	errStuck     = errors.New("some of the slab cannot be read")
+	errContested = errors.New("some of the slab keeps changing")
 )
 
 func effortAfter(starvedFor time.Duration) Effort {
@@ -65,6 +66,7 @@ type wastefulSlab struct {
 func (r *Repacker) emptySlabs(ctx context.Context, name string) {
 	stuck := map[uint64]bool{}
 	var emptied []wastefulSlab
+	contested := 0
 	for left := slabsAtATime; ctx.Err() == nil; {
 		began := r.rt.Elapsed()
 		slabs := r.survey(ctx, stuck)
@@ -88,6 +90,12 @@ func (r *Repacker) emptySlabs(ctx context.Context, name string) {
 				emptied = append(emptied, slab)
 			} else if errors.Is(err, errStuck) {
 				stuck[slab.Slab] = true
+			} else if errors.Is(err, errContested) {
+				// Each has taken room and freed none. A few more, and there would be none left to finish them in.
+				if stuck[slab.Slab], contested = true, contested+1; contested > r.meta.Roster().Count(config.Store)/placement.Copies {
+					r.pauseAfter(ctx, slab.shard, starvedPause, err)
+					return
+				}
 			} else {
 				r.pauseAfter(ctx, slab.shard, idlePause, err)
 				break // Going on to the next would leave two slabs half emptied.
@@ -170,7 +178,7 @@ func (r *Repacker) emptySlab(ctx context.Context, slab wastefulSlab) error {
 			passes++
 		}
 	}
-	return errStuck
+	return errContested
 }
 
 // passOver tries once to move each of a slab's extents, unless it finds the slab empty.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/storage/chunks"
@@ -177,8 +178,12 @@ func (r *Repacker) newSwap(answer *catalog.Answer, extents Range, code entry.Cod
 	return &swap{extents: extents, code: code, indexed: indexed, indexEdition: r.indexEdition(), tier: e.Tier, effort: effort, remaining: catalog.EndOf(e) - answer.Now, request: &catalog.Swap{
 		File: e.Id, From: extents.From(), To: extents.To(), Digest: entry.DigestOf(e, extents.To(), extents),
 		Writer: r.session.Holder(), Until: e.Horizon, Requested: effort == Thorough, RewriteVersion: e.RewriteVersion,
+		// Settings that change many times a second would refuse every retry, and the file would keep all the staging slabs that it has a line in.
+		BytesOnly: effort != Thorough && (e.Progress.Refusals > 0 || effort.frees()) && r.allowsByteSwaps(),
 	}}
 }
+
+func (r *Repacker) allowsByteSwaps() bool { return r.meta.Roster().Allows(protocol.ByteSwaps) }
 
 // coldCode returns the code in which cold bytes are written now.
 func (r *Repacker) coldCode(effort Effort) entry.Code {

@@ -97,6 +97,7 @@ func (r *Repacker) moveOut(ctx context.Context, shard uint32, ranges []*catalog.
 // so even if its file has turned hot. Such a file is in the queue, and gets its copies once there is room.
 func (r *Repacker) newMove(answer *catalog.Answer, x *entry.Extent, effort Effort) *swap {
 	s := r.newSwap(answer, Range{x}, entry.Code_CODE_COPIES, effort)
+	s.request.BytesOnly = r.allowsByteSwaps()
 	if x.Chunk.Code.Striped() || s.tier == entry.Tier_TIER_COLD {
 		s.code = r.coldCode(effort)
 	}

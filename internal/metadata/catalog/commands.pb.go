@@ -431,6 +431,7 @@ type Command struct {
 	//	*Command_ReportReclaim
 	//	*Command_Renew
 	//	*Command_ExpireLease
+	//	*Command_NoteSilence
 	//	*Command_Fence
 	//	*Command_DemandCheck
 	//	*Command_ReleaseHold
@@ -751,6 +752,15 @@ func (x *Command) GetExpireLease() *ExpireLease {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_ExpireLease); ok {
 			return x.ExpireLease
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetNoteSilence() *Lease {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_NoteSilence); ok {
+			return x.NoteSilence
 		}
 	}
 	return nil
@@ -1162,6 +1172,11 @@ type Command_ExpireLease struct {
 	ExpireLease *ExpireLease `protobuf:"bytes,19,opt,name=expire_lease,json=expireLease,proto3,oneof"`
 }
 
+type Command_NoteSilence struct {
+	// It has only holder, renewed_at and silent_for, and needs protocol.NotedSilences.
+	NoteSilence *Lease `protobuf:"bytes,1232,opt,name=note_silence,json=noteSilence,proto3,oneof"`
+}
+
 type Command_Fence struct {
 	Fence *Fence `protobuf:"bytes,20,opt,name=fence,proto3,oneof"`
 }
@@ -1352,6 +1367,8 @@ func (*Command_ReportReclaim) isCommand_Kind() {}
 func (*Command_Renew) isCommand_Kind() {}
 
 func (*Command_ExpireLease) isCommand_Kind() {}
+
+func (*Command_NoteSilence) isCommand_Kind() {}
 
 func (*Command_Fence) isCommand_Kind() {}
 
@@ -3921,8 +3938,10 @@ type Swap struct {
 	Requested bool `protobuf:"varint,8,opt,name=requested,proto3" json:"requested,omitempty"`
 	// The entry's, as it was read. It only tells a user's change from another repack.
 	RewriteVersion uint64 `protobuf:"varint,9,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Its chunks suit any expiry, links and tier, so only the file's bytes are its inputs. It needs protocol.ByteSwaps.
+	BytesOnly     bool `protobuf:"varint,1230,opt,name=bytes_only,json=bytesOnly,proto3" json:"bytes_only,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Swap) Reset() {
@@ -4016,6 +4035,13 @@ func (x *Swap) GetRewriteVersion() uint64 {
 		return x.RewriteVersion
 	}
 	return 0
+}
+
+func (x *Swap) GetBytesOnly() bool {
+	if x != nil {
+		return x.BytesOnly
+	}
+	return false
 }
 
 // RepackReport reports on one window of a file, and moves the file in the queue.
@@ -5692,7 +5718,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb6\x18\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xf3\x18\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
 	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
@@ -5725,7 +5751,8 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\rbegin_reclaim\x18\xce\t \x01(\x03H\x00R\fbeginReclaim\x12G\n" +
 	"\x0ereport_reclaim\x18\xcf\t \x01(\v2\x1d.quarry.catalog.ReclaimReportH\x00R\rreportReclaim\x12-\n" +
 	"\x05renew\x18\x12 \x01(\v2\x15.quarry.catalog.RenewH\x00R\x05renew\x12@\n" +
-	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12-\n" +
+	"\fexpire_lease\x18\x13 \x01(\v2\x1b.quarry.catalog.ExpireLeaseH\x00R\vexpireLease\x12;\n" +
+	"\fnote_silence\x18\xd0\t \x01(\v2\x15.quarry.catalog.LeaseH\x00R\vnoteSilence\x12-\n" +
 	"\x05fence\x18\x14 \x01(\v2\x15.quarry.catalog.FenceH\x00R\x05fence\x12A\n" +
 	"\fdemand_check\x18\xa0\x01 \x01(\v2\x1b.quarry.catalog.DemandCheckH\x00R\vdemandCheck\x12#\n" +
 	"\frelease_hold\x18\x15 \x01(\x04H\x00R\vreleaseHold\x127\n" +
@@ -6025,7 +6052,7 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"generation\x18\x02 \x01(\x04R\n" +
 	"generation\x12.\n" +
-	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xfd\x01\n" +
+	"\x06writes\x18G \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\x9d\x02\n" +
 	"\x04Swap\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x03R\x04from\x12\x0e\n" +
@@ -6035,7 +6062,9 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x06chunks\x18\x06 \x03(\v2\x18.quarry.catalog.NewChunkR\x06chunks\x12\x14\n" +
 	"\x05until\x18\a \x01(\x03R\x05until\x12\x1c\n" +
 	"\trequested\x18\b \x01(\bR\trequested\x12'\n" +
-	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\"\xc6\x02\n" +
+	"\x0frewrite_version\x18\t \x01(\x04R\x0erewriteVersion\x12\x1e\n" +
+	"\n" +
+	"bytes_only\x18\xce\t \x01(\bR\tbytesOnly\"\xc6\x02\n" +
 	"\fRepackReport\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12\x14\n" +
@@ -6310,26 +6339,26 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*ConfirmRules)(nil),      // 49: quarry.catalog.ConfirmRules
 	(*ReclaimReport)(nil),     // 50: quarry.catalog.ReclaimReport
 	(entry.Code)(0),           // 51: quarry.entry.Code
-	(*Slab)(nil),              // 52: quarry.catalog.Slab
-	(*CordonedStores)(nil),    // 53: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),     // 54: quarry.entry.RuleSet
-	(*FullBuckets)(nil),       // 55: quarry.catalog.FullBuckets
-	(*Pointer)(nil),           // 56: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),    // 57: quarry.entry.Arrivals
-	(*Served)(nil),            // 58: quarry.catalog.Served
-	(*Conditions)(nil),        // 59: quarry.catalog.Conditions
-	(*NewChunk)(nil),          // 60: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),      // 61: quarry.entry.Expiry
-	(entry.Tier)(0),           // 62: quarry.entry.Tier
-	(*entry.Attributes)(nil),  // 63: quarry.entry.Attributes
-	(*entry.Field)(nil),       // 64: quarry.entry.Field
-	(*entry.Past)(nil),        // 65: quarry.entry.Past
-	(entry.Beginning)(0),      // 66: quarry.entry.Beginning
-	(*Info)(nil),              // 67: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 68: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 69: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 70: quarry.catalog.Relabel
-	(*Lease)(nil),             // 71: quarry.catalog.Lease
+	(*Lease)(nil),             // 52: quarry.catalog.Lease
+	(*Slab)(nil),              // 53: quarry.catalog.Slab
+	(*CordonedStores)(nil),    // 54: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),     // 55: quarry.entry.RuleSet
+	(*FullBuckets)(nil),       // 56: quarry.catalog.FullBuckets
+	(*Pointer)(nil),           // 57: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),    // 58: quarry.entry.Arrivals
+	(*Served)(nil),            // 59: quarry.catalog.Served
+	(*Conditions)(nil),        // 60: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 61: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 62: quarry.entry.Expiry
+	(entry.Tier)(0),           // 63: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 64: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 65: quarry.entry.Field
+	(*entry.Past)(nil),        // 66: quarry.entry.Past
+	(entry.Beginning)(0),      // 67: quarry.entry.Beginning
+	(*Info)(nil),              // 68: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 69: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 70: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 71: quarry.catalog.Relabel
 	(*Binding)(nil),           // 72: quarry.catalog.Binding
 	(*Transaction)(nil),       // 73: quarry.catalog.Transaction
 	(*Hold)(nil),              // 74: quarry.catalog.Hold
@@ -6361,101 +6390,102 @@ var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	50,  // 20: quarry.catalog.Command.report_reclaim:type_name -> quarry.catalog.ReclaimReport
 	30,  // 21: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
 	31,  // 22: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	32,  // 23: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	33,  // 24: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	52,  // 25: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	34,  // 26: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	35,  // 27: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	36,  // 28: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	37,  // 29: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	38,  // 30: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	39,  // 31: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	41,  // 32: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	40,  // 33: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	40,  // 34: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	40,  // 35: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	53,  // 36: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	42,  // 37: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	54,  // 38: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	43,  // 39: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	5,   // 40: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	49,  // 41: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
-	55,  // 42: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
-	56,  // 43: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	57,  // 44: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	58,  // 45: quarry.catalog.Target.served:type_name -> quarry.catalog.Served
-	0,   // 46: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	6,   // 47: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	59,  // 48: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	60,  // 49: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	61,  // 50: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	62,  // 51: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	63,  // 52: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	2,   // 53: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
-	64,  // 54: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	10,  // 55: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	65,  // 56: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	48,  // 57: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	66,  // 58: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
-	7,   // 59: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	9,   // 60: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
-	59,  // 61: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
-	61,  // 62: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
-	64,  // 63: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
-	66,  // 64: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
-	10,  // 65: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	15,  // 66: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
-	10,  // 67: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
-	58,  // 68: quarry.catalog.NoteRead.served:type_name -> quarry.catalog.Served
-	10,  // 69: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	10,  // 70: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	56,  // 71: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	59,  // 72: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	10,  // 73: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,   // 74: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	63,  // 75: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
-	56,  // 76: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	67,  // 77: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	21,  // 78: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	10,  // 79: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,   // 80: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	23,  // 81: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	63,  // 82: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	22,  // 83: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	67,  // 84: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	48,  // 85: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	61,  // 86: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	68,  // 87: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	69,  // 88: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	56,  // 89: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	70,  // 90: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	57,  // 91: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	60,  // 92: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	51,  // 93: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	71,  // 94: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	52,  // 95: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,   // 96: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	56,  // 97: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,   // 98: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	67,  // 99: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	56,  // 100: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	45,  // 101: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	72,  // 102: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	73,  // 103: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	52,  // 104: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	74,  // 105: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	22,  // 106: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	75,  // 107: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	57,  // 108: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	47,  // 109: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	76,  // 110: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	58,  // 111: quarry.catalog.Result.served:type_name -> quarry.catalog.Served
-	77,  // 112: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
-	113, // [113:113] is the sub-list for method output_type
-	113, // [113:113] is the sub-list for method input_type
-	113, // [113:113] is the sub-list for extension type_name
-	113, // [113:113] is the sub-list for extension extendee
-	0,   // [0:113] is the sub-list for field type_name
+	52,  // 23: quarry.catalog.Command.note_silence:type_name -> quarry.catalog.Lease
+	32,  // 24: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	33,  // 25: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	53,  // 26: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	34,  // 27: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	35,  // 28: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	36,  // 29: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	37,  // 30: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	38,  // 31: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	39,  // 32: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	41,  // 33: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	40,  // 34: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	40,  // 35: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	40,  // 36: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	54,  // 37: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	42,  // 38: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	55,  // 39: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	43,  // 40: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	5,   // 41: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
+	49,  // 42: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
+	56,  // 43: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	57,  // 44: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	58,  // 45: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	59,  // 46: quarry.catalog.Target.served:type_name -> quarry.catalog.Served
+	0,   // 47: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	6,   // 48: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	60,  // 49: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	61,  // 50: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	62,  // 51: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	63,  // 52: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	64,  // 53: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	2,   // 54: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
+	65,  // 55: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	10,  // 56: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	66,  // 57: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	48,  // 58: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	67,  // 59: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	7,   // 60: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	9,   // 61: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
+	60,  // 62: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
+	62,  // 63: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
+	65,  // 64: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
+	67,  // 65: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
+	10,  // 66: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	15,  // 67: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
+	10,  // 68: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
+	59,  // 69: quarry.catalog.NoteRead.served:type_name -> quarry.catalog.Served
+	10,  // 70: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	10,  // 71: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	57,  // 72: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	60,  // 73: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	10,  // 74: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,   // 75: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	64,  // 76: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
+	57,  // 77: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	68,  // 78: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	21,  // 79: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	10,  // 80: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 81: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	23,  // 82: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	64,  // 83: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	22,  // 84: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	68,  // 85: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	48,  // 86: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	62,  // 87: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	69,  // 88: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	70,  // 89: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	57,  // 90: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	71,  // 91: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	58,  // 92: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	61,  // 93: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	51,  // 94: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	52,  // 95: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	53,  // 96: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 97: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	57,  // 98: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 99: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	68,  // 100: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	57,  // 101: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	45,  // 102: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	72,  // 103: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	73,  // 104: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	53,  // 105: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	74,  // 106: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	22,  // 107: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	75,  // 108: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	58,  // 109: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	47,  // 110: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	76,  // 111: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	59,  // 112: quarry.catalog.Result.served:type_name -> quarry.catalog.Served
+	77,  // 113: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
+	114, // [114:114] is the sub-list for method output_type
+	114, // [114:114] is the sub-list for method input_type
+	114, // [114:114] is the sub-list for extension type_name
+	114, // [114:114] is the sub-list for extension extendee
+	0,   // [0:114] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -6493,6 +6523,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_ReportReclaim)(nil),
 		(*Command_Renew)(nil),
 		(*Command_ExpireLease)(nil),
+		(*Command_NoteSilence)(nil),
 		(*Command_Fence)(nil),
 		(*Command_DemandCheck)(nil),
 		(*Command_ReleaseHold)(nil),

@@ -317,6 +317,15 @@ func (m *Command_ExpireLease) CloneVT() isCommand_Kind {
 	return r
 }
 
+func (m *Command_NoteSilence) CloneVT() isCommand_Kind {
+	if m == nil {
+		return (*Command_NoteSilence)(nil)
+	}
+	r := new(Command_NoteSilence)
+	r.NoteSilence = m.NoteSilence.CloneVT()
+	return r
+}
+
 func (m *Command_Fence) CloneVT() isCommand_Kind {
 	if m == nil {
 		return (*Command_Fence)(nil)
@@ -1317,6 +1326,7 @@ func (m *Swap) CloneVT() *Swap {
 	r.Until = m.Until
 	r.Requested = m.Requested
 	r.RewriteVersion = m.RewriteVersion
+	r.BytesOnly = m.BytesOnly
 	if rhs := m.Digest; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -3217,6 +3227,31 @@ func (this *Command_ReportReclaim) EqualVT(thatIface isCommand_Kind) bool {
 	return true
 }
 
+func (this *Command_NoteSilence) EqualVT(thatIface isCommand_Kind) bool {
+	that, ok := thatIface.(*Command_NoteSilence)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.NoteSilence, that.NoteSilence; p != q {
+		if p == nil {
+			p = &Lease{}
+		}
+		if q == nil {
+			q = &Lease{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Command_Reclaim) EqualVT(thatIface isCommand_Kind) bool {
 	that, ok := thatIface.(*Command_Reclaim)
 	if !ok {
@@ -4350,6 +4385,9 @@ func (this *Swap) EqualVT(that *Swap) bool {
 		return false
 	}
 	if this.RewriteVersion != that.RewriteVersion {
+		return false
+	}
+	if this.BytesOnly != that.BytesOnly {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -6459,6 +6497,33 @@ func (m *Command_ReportReclaim) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		dAtA[i] = 0x4c
 		i--
 		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Command_NoteSilence) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Command_NoteSilence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.NoteSilence != nil {
+		size, err := m.NoteSilence.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0x82
+	} else {
+		i = protohelpers.EncodeVarint(dAtA, i, 0)
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -9025,6 +9090,18 @@ func (m *Swap) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.BytesOnly {
+		i--
+		if m.BytesOnly {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.RewriteVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RewriteVersion))
 		i--
@@ -11406,6 +11483,20 @@ func (m *Command_ReportReclaim) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Command_NoteSilence) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.NoteSilence != nil {
+		l = m.NoteSilence.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	} else {
+		n += 3
+	}
+	return n
+}
 func (m *Command_Reclaim) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -12408,6 +12499,9 @@ func (m *Swap) SizeVT() (n int) {
 	}
 	if m.RewriteVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RewriteVersion))
+	}
+	if m.BytesOnly {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -15138,6 +15232,47 @@ func (m *Command) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_ReportReclaim{ReportReclaim: v}
+			}
+			iNdEx = postIndex
+		case 1232:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteSilence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_NoteSilence); ok {
+				if err := oneof.NoteSilence.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Lease{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_NoteSilence{NoteSilence: v}
 			}
 			iNdEx = postIndex
 		case 1510:
@@ -21298,6 +21433,26 @@ func (m *Swap) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BytesOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -27100,6 +27255,47 @@ func (m *Command) UnmarshalVTUnsafe(dAtA []byte) error {
 					return err
 				}
 				m.Kind = &Command_ReportReclaim{ReportReclaim: v}
+			}
+			iNdEx = postIndex
+		case 1232:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NoteSilence", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Kind.(*Command_NoteSilence); ok {
+				if err := oneof.NoteSilence.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &Lease{}
+				if err := v.UnmarshalVTUnsafe(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Kind = &Command_NoteSilence{NoteSilence: v}
 			}
 			iNdEx = postIndex
 		case 1510:
@@ -33287,6 +33483,26 @@ func (m *Swap) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BytesOnly", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BytesOnly = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

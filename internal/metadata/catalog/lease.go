@@ -63,7 +63,7 @@ func (t *leaseTable) renew(c *Renew) *Result {
 	if c.KeepsTimes {
 		t.beginKeepingTimes()
 	}
-	lease.DemandedCheck, lease.CheckBelow = old.GetDemandedCheck(), old.GetCheckBelow()
+	lease.DemandedCheck, lease.CheckBelow, lease.SilentFor = old.GetDemandedCheck(), old.GetCheckBelow(), 0
 	slices.Sort(lease.OpenSerials)
 	slices.Sort(lease.Pins)
 	t.records.put(lease.Holder, lease)
@@ -76,6 +76,13 @@ func (t *leaseTable) expire(c *ExpireLease) {
 		t.records.put(c.Holder, nil)
 		t.holders = nil
 		t.summary.Ticket++
+	}
+}
+
+func (t *leaseTable) noteSilence(c *Lease) {
+	if lease := t.get(c.GetHolder()).CloneVT(); lease != nil && lease.RenewedAt == c.RenewedAt {
+		lease.SilentFor = max(lease.SilentFor, c.SilentFor)
+		t.records.put(c.Holder, lease)
 	}
 }
 

@@ -30,7 +30,7 @@ func (v *View) pendingGC(page *Page) *Answer {
 		pendingGC.ConfirmRulesAsOf, pendingGC.MassExpiry = v.now, v.hasMassExpiry(v.now)
 	}
 	for _, lease := range leases {
-		pendingGC.Leases = append(pendingGC.Leases, &Lease{Holder: lease.Holder, RenewedAt: lease.RenewedAt})
+		pendingGC.Leases = append(pendingGC.Leases, &Lease{Holder: lease.Holder, RenewedAt: lease.RenewedAt, SilentFor: lease.SilentFor})
 	}
 	dead := firstKeys(v.r, deadQueue.key(page.GetAfterHold()+1), deadQueue.end(), pendingGCPage)
 	for _, key := range dead {

@@ -2612,6 +2612,8 @@ type Lease struct {
 	// The latest DemandCheck, by its roster version. It concerns the holder's upload slabs with serials below check_below.
 	DemandedCheck uint64 `protobuf:"varint,160,opt,name=demanded_check,json=demandedCheck,proto3" json:"demanded_check,omitempty"`
 	CheckBelow    uint64 `protobuf:"varint,161,opt,name=check_below,json=checkBelow,proto3" json:"check_below,omitempty"`
+	// For how long leaders have watched it since that renewal, at least. It needs protocol.NotedSilences.
+	SilentFor     int64 `protobuf:"varint,1230,opt,name=silent_for,json=silentFor,proto3" json:"silent_for,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2712,6 +2714,13 @@ func (x *Lease) GetDemandedCheck() uint64 {
 func (x *Lease) GetCheckBelow() uint64 {
 	if x != nil {
 		return x.CheckBelow
+	}
+	return 0
+}
+
+func (x *Lease) GetSilentFor() int64 {
+	if x != nil {
+		return x.SilentFor
 	}
 	return 0
 }
@@ -3852,7 +3861,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"attributes\x18\x02 \x01(\v2\x18.quarry.entry.AttributesR\n" +
 	"attributes\x12&\n" +
 	"\x04tier\x18\x03 \x01(\x0e2\x12.quarry.entry.TierR\x04tier\x12.\n" +
-	"\x06writes\x18\x05 \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xba\x02\n" +
+	"\x06writes\x18\x05 \x01(\v2\x16.quarry.entry.ArrivalsR\x06writes\"\xda\x02\n" +
 	"\x05Lease\x12\x16\n" +
 	"\x06holder\x18\x01 \x01(\x04R\x06holder\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x1f\n" +
@@ -3868,7 +3877,9 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"suspension\x12&\n" +
 	"\x0edemanded_check\x18\xa0\x01 \x01(\x04R\rdemandedCheck\x12 \n" +
 	"\vcheck_below\x18\xa1\x01 \x01(\x04R\n" +
-	"checkBelow\"\xbd\x04\n" +
+	"checkBelow\x12\x1e\n" +
+	"\n" +
+	"silent_for\x18\xce\t \x01(\x03R\tsilentFor\"\xbd\x04\n" +
 	"\x04Hold\x12\x12\n" +
 	"\x04slab\x18\x01 \x01(\x04R\x04slab\x12\x16\n" +
 	"\x06writer\x18\x02 \x01(\x04R\x06writer\x12\x16\n" +

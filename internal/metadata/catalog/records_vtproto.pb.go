@@ -770,6 +770,7 @@ func (m *Lease) CloneVT() *Lease {
 	r.Suspension = m.Suspension
 	r.DemandedCheck = m.DemandedCheck
 	r.CheckBelow = m.CheckBelow
+	r.SilentFor = m.SilentFor
 	if rhs := m.OpenSerials; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -2234,6 +2235,9 @@ func (this *Lease) EqualVT(that *Lease) bool {
 		return false
 	}
 	if this.CheckBelow != that.CheckBelow {
+		return false
+	}
+	if this.SilentFor != that.SilentFor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4999,6 +5003,13 @@ func (m *Lease) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SilentFor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SilentFor))
+		i--
+		dAtA[i] = 0x4c
+		i--
+		dAtA[i] = 0xf0
+	}
 	if m.CheckBelow != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckBelow))
 		i--
@@ -6858,6 +6869,9 @@ func (m *Lease) SizeVT() (n int) {
 	}
 	if m.CheckBelow != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CheckBelow))
+	}
+	if m.SilentFor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SilentFor))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -13121,6 +13135,25 @@ func (m *Lease) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentFor", wireType)
+			}
+			m.SilentFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -21271,6 +21304,25 @@ func (m *Lease) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.CheckBelow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1230:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SilentFor", wireType)
+			}
+			m.SilentFor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SilentFor |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -20,7 +20,7 @@ func (s *state) compare(c *Swap, limit int, visit func(*entry.Extent)) (*entry.E
 	if w.to < c.To && limit < MaxPage {
 		return e, w, ended(Outcome_OUTCOME_BUSY)
 	}
-	input, changed := digester.Sum(e, c.To).Changed(c.Digest)
+	input, changed := c.changedIn(digester.Sum(e, c.To))
 	switch {
 	case !changed && w.to == c.To:
 		return e, w, nil
@@ -31,6 +31,14 @@ func (s *state) compare(c *Swap, limit int, visit func(*entry.Extent)) (*entry.E
 	default:
 		return e, w, inputsChanged(input)
 	}
+}
+
+// changedIn returns the first of a swap's inputs that differs in a present digest.
+func (c *Swap) changedIn(present entry.Digest) (entry.Input, bool) {
+	if c.BytesOnly {
+		return present.Changed(entry.Digest(c.Digest).WithSettingsOf(present))
+	}
+	return present.Changed(c.Digest)
 }
 
 func inputsChanged(input entry.Input) *Result {
@@ -66,7 +74,7 @@ func (s *Shard) swap(c *Swap) *Result {
 		return refusal
 	case w.overlapping.extents == 0 || from > c.From || to < c.To: // It may cut an extent, but not end in a hole.
 		return ended(Outcome_OUTCOME_MALFORMED)
-	case c.Until < e.Horizon:
+	case c.Until < e.Horizon && !c.BytesOnly: // The new holds get the present horizon in any case.
 		return ended(Outcome_OUTCOME_SHORT_LIVED)
 	case !s.leases.admits(c.Writer, c.Chunks), s.leases.suspends(c.Writer, c.Chunks):
 		return ended(Outcome_OUTCOME_FENCED)
@@ -74,6 +82,9 @@ func (s *Shard) swap(c *Swap) *Result {
 		return ended(Outcome_OUTCOME_PAUSED)
 	}
 	s.layouts.splice(e, w, s.layouts.lay(e, c.From, c.Writer, c.Chunks, writtenAt))
+	if c.BytesOnly && entry.DigestOf(e, c.To, nil).Differs(c.Digest, entry.InputTier) {
+		s.repacks.setTier(e, e.Tier) // The repack that its change has called for may be over.
+	}
 	s.repacks.noteCode(e, c.Chunks[0].Chunk.Code)
 	s.entries.putUnseen(e)
 	s.summary.Swaps++
@@ -97,6 +108,6 @@ func (v *View) untouched(c *Swap) bool {
 	if e == nil || e.RewriteVersion != c.RewriteVersion {
 		return false
 	}
-	input, _ := entry.DigestOf(e, c.To, nil).Changed(c.Digest)
+	input, _ := c.changedIn(entry.DigestOf(e, c.To, nil))
 	return input == entry.InputExtents
 }
