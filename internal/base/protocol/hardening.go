@@ -41,6 +41,7 @@ const NotedDownloads = Hardening
 
 // SecondIndexEdition has an index know the fields within messages and more forms of time, and lets gateways share the searches that go by those.
 const SecondIndexEdition = Hardening
+
 // ByteSwaps lets a swap consume only a file's bytes, and take the file's expiry, links and tier as it finds them.
 const ByteSwaps = Hardening
 
