@@ -85,12 +85,14 @@ func (f *fetcher) narrow(ctx context.Context, v *version, p *catalog.Period, abo
 		hull := x.Hull()
 		return hull.First < p.FirstSecond && p.FirstSecond <= hull.Last || hull.First <= p.LastSecond && p.LastSecond < hull.Last
 	}
-	exact := Range{about.To, about.From}
+	exact, certain := Range{about.To, about.From}, false
 	widen := func(x *entry.Extent, indexes entry.TimeIndexes) {
 		offset := x.Offset
 		for r := range indexes.Runs(x) {
 			if !r.Hole && r.Last >= p.FirstSecond {
-				exact.From = min(exact.From, offset)
+				exact.From, certain = min(exact.From, offset), certain || r.First >= p.FirstSecond
+			} else if !r.Hole && !certain { // The bytes before it are older still, though their own time was in doubt.
+				exact.From = about.To
 			}
 			if offset += r.Length; !r.Hole && r.First <= p.LastSecond {
 				exact.To = offset

@@ -115,7 +115,7 @@ func (p *page) firstLost(first string, f files.ChangedFile, earlier *files.Chang
 func (r *search) listWithCopies(after string, since int64) (listed []files.Listed, more, rewritten bool, err error) {
 	listing := files.Listing{Bucket: r.Bucket, Prefix: r.Prefix, After: after, Limit: pageNames}
 	first, firstMore, err := r.files.Browse(r.ctx, listing)
-	if !slices.ContainsFunc(first, func(l files.Listed) bool { return wasRewritten(l) && l.Info.ModifiedAt >= since }) {
+	if !slices.ContainsFunc(first, func(l files.Listed) bool { return wasRewritten(l) && l.Info.ModifiedAt+l.Info.ModifiedDoubt >= since }) {
 		return first, firstMore, false, err
 	}
 	versions := map[uint64]uint64{}

@@ -177,7 +177,7 @@ func (p *page) sortOut(moved map[uint64]*files.ChangedFile, last string) (met, a
 func (p *page) addListed(byKey map[string]files.Listed, period files.Period) {
 	encoded, neighbours := p.trail.encode(), map[uint64]bool{}
 	for _, key := range slices.Sorted(maps.Keys(byKey)) {
-		if l := byKey[key]; l.Info.ModifiedAt >= period.Since || l.Info.Guest {
+		if l := byKey[key]; l.Info.ModifiedAt+l.Info.ModifiedDoubt >= period.Since || l.Info.Guest {
 			p.stops = append(p.stops, stop{name: key, file: l.Info.File, size: l.Size, extents: l.Info.Extents, rewriteVersion: l.Info.RewriteVersion, behind: Cursor{key: key, trail: encoded}})
 		}
 	}

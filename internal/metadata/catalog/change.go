@@ -334,6 +334,9 @@ func (s *Shard) write(e *entry.Entry, offset int64, c *Change, times timeindex.I
 	s.coverExpiry(e)
 	if len(c.Chunks) > 0 {
 		end := offset + totalLength(c.Chunks)
+		if times == nil && e.ModifiedDoubt > 0 {
+			times = s.doubtedTimes(end - offset)
+		}
 		if offset >= e.Size && times == nil {
 			s.layouts.layBehind(e, offset, c)
 			s.layouts.resize(e, end)

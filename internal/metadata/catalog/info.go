@@ -43,7 +43,9 @@ func (c *core) describeAs(e *entry.Entry, link *entry.Link) *Info {
 	if e == nil {
 		return nil
 	}
-	return c.fillInfo(&Info{}, e, link)
+	info := c.fillInfo(&Info{}, e, link)
+	info.ModifiedDoubt = c.datingDoubt(e.ModifiedDoubt)
+	return info
 }
 
 // Confined returns what a key may know that has a right to the name's bucket only. Of a guest link that is

@@ -4,6 +4,7 @@ import (
 	"math"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/base/timeindex"
 )
 
@@ -32,6 +33,27 @@ func (c *core) widened(e *entry.Entry, x *entry.Extent) *entry.Extent {
 	return x
 }
 
+// datingDoubt is as much of a doubt as counts for the times of bytes.
+func (c *core) datingDoubt(doubt int64) int64 {
+	if doubt == 0 || !c.summary.Allows(protocol.DoubtedTimes) {
+		return 0
+	}
+	return doubt
+}
+
+// present is the run of some bytes that are first written now.
+func (c *core) present(length int64) timeindex.Run {
+	return timeindex.Between(length, c.summary.Now, c.summary.Now+c.datingDoubt(c.doubt()))
+}
+
+// doubtedTimes returns those of some new bytes, or nil if an extent's WrittenAt says all.
+func (c *core) doubtedTimes(length int64) timeindex.Index {
+	if r := c.present(length); r.Last > r.First {
+		return timeindex.Of(r)
+	}
+	return nil
+}
+
 // timesFor returns the times that a change gives its bytes, or nil for the present. If the shard
 // cannot tell them, it returns up to where the sender must look the file's times up.
 func (s *Shard) timesFor(c *Change, e *entry.Entry) (_ timeindex.Index, wantedTo int64) {
@@ -43,7 +65,7 @@ func (s *Shard) timesFor(c *Change, e *entry.Entry) (_ timeindex.Index, wantedTo
 	case c.refills(e):
 		return c.Times.Index, 0
 	case c.Past != nil:
-		return noLaterThan(c.Times.Index, min(c.Past.ModifiedAt, s.summary.Now)), 0
+		return noLaterThan(c.Times.Index, min(c.Past.ModifiedAt+s.datingDoubt(c.Past.ModifiedDoubt), s.summary.Now)), 0
 	case len(c.Chunks) == 0 || c.Offset >= e.Size:
 		return nil, 0
 	}
@@ -71,7 +93,7 @@ func (s *Shard) timesUnder(c *Change, e *entry.Entry) (_ timeindex.Index, wanted
 	if s.charge(seen); wantedTo != 0 {
 		return nil, wantedTo
 	}
-	kept.Add(timeindex.Between(length-kept.Length(), s.summary.Now, s.summary.Now))
+	kept.Add(s.present(length - kept.Length()))
 	return kept.Index(), 0
 }
 
@@ -115,7 +137,7 @@ func (s *Shard) timesOfAssembly(a *Assembly, size int64) timeindex.Index {
 	case a.Times == nil:
 		return nil
 	case a.Inherited == nil || !a.Verbatim:
-		return timeindex.Of(timeindex.Between(size, s.summary.Now, s.summary.Now))
+		return timeindex.Of(s.present(size))
 	case a.Times.File == a.CopyOf && index.Describes(size):
 		return noLaterThan(index, s.summary.Now)
 	default:
@@ -125,7 +147,7 @@ func (s *Shard) timesOfAssembly(a *Assembly, size int64) timeindex.Index {
 
 // rangeOf returns a range that has all bytes which were first written in a period. It is only as exact as the metadata.
 func (v *View) rangeOf(e *entry.Entry, p *Period) (from, to int64) {
-	created, modified := timeindex.Second(e.CreatedAt), timeindex.Second(e.ModifiedAt)
+	created, modified := timeindex.Second(e.CreatedAt), timeindex.Second(e.ModifiedAt+e.ModifiedDoubt)
 	switch {
 	case p.FirstSecond > modified:
 		return e.Size, e.Size
@@ -135,7 +157,7 @@ func (v *View) rangeOf(e *entry.Entry, p *Period) (from, to int64) {
 	if p.FirstSecond > created {
 		from = v.bisect(e, func(r timeindex.Run) bool { return r.Last < p.FirstSecond })
 	}
-	if p.LastSecond >= modified {
+	if p.LastSecond >= timeindex.Second(e.ModifiedAt) {
 		return from, e.Size
 	}
 	return from, max(from, v.bisect(e, func(r timeindex.Run) bool { return r.First <= p.LastSecond }))
