@@ -47,5 +47,6 @@ const ByteSwaps = Hardening
 
 // NotedSilences has a shard record for how long its leaders have watched a lease go unrenewed.
 const NotedSilences = Hardening
+
 // DoubtedTimes dates the bytes that are written while a shard doubts the time by both bounds, and tells a listing of that doubt.
 const DoubtedTimes = Hardening

@@ -1644,6 +1644,8 @@ type Info struct {
 	CopyOf string `protobuf:"bytes,1020,opt,name=copy_of,json=copyOf,proto3" json:"copy_of,omitempty"`
 	// When the retention ends or has ended, or zero. It needs protocol.Retention.
 	RetainedUntil int64 `protobuf:"varint,1540,opt,name=retained_until,json=retainedUntil,proto3" json:"retained_until,omitempty"`
+	// As in the entry, for a listing. It needs protocol.DoubtedTimes.
+	ModifiedDoubt int64 `protobuf:"varint,1240,opt,name=modified_doubt,json=modifiedDoubt,proto3" json:"modified_doubt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1828,6 +1830,13 @@ func (x *Info) GetCopyOf() string {
 func (x *Info) GetRetainedUntil() int64 {
 	if x != nil {
 		return x.RetainedUntil
+	}
+	return 0
+}
+
+func (x *Info) GetModifiedDoubt() int64 {
+	if x != nil {
+		return x.ModifiedDoubt
 	}
 	return 0
 }
@@ -3754,7 +3763,7 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x04size\x18\x8c\n" +
 	" \x01(\x03R\x04size\x12\x0f\n" +
 	"\x02to\x18\x8d\n" +
-	" \x01(\x03R\x02to\"\xda\x05\n" +
+	" \x01(\x03R\x02to\"\x82\x06\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12'\n" +
@@ -3784,7 +3793,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x11recovered_version\x18\xdc\x01 \x01(\x04R\x10recoveredVersion\x12\x14\n" +
 	"\x05as_of\x18\xdd\x01 \x01(\x03R\x04asOf\x12\x18\n" +
 	"\acopy_of\x18\xfc\a \x01(\tR\x06copyOf\x12&\n" +
-	"\x0eretained_until\x18\x84\f \x01(\x03R\rretainedUntil\"}\n" +
+	"\x0eretained_until\x18\x84\f \x01(\x03R\rretainedUntil\x12&\n" +
+	"\x0emodified_doubt\x18\xd8\t \x01(\x03R\rmodifiedDoubt\"}\n" +
 	"\x06Ending\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x18\n" +

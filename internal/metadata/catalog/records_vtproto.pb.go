@@ -450,6 +450,7 @@ func (m *Info) CloneVT() *Info {
 	r.AsOf = m.AsOf
 	r.CopyOf = m.CopyOf
 	r.RetainedUntil = m.RetainedUntil
+	r.ModifiedDoubt = m.ModifiedDoubt
 	if rhs := m.Attributes; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *entry.Attributes }); ok {
 			r.Attributes = vtpb.CloneVT()
@@ -1795,6 +1796,9 @@ func (this *Info) EqualVT(that *Info) bool {
 		return false
 	}
 	if this.CopyOf != that.CopyOf {
+		return false
+	}
+	if this.ModifiedDoubt != that.ModifiedDoubt {
 		return false
 	}
 	if this.RetainedUntil != that.RetainedUntil {
@@ -4031,6 +4035,13 @@ func (m *Info) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x60
 		i--
 		dAtA[i] = 0xa0
+	}
+	if m.ModifiedDoubt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ModifiedDoubt))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.CopyOf) > 0 {
 		i -= len(m.CopyOf)
@@ -6509,6 +6520,9 @@ func (m *Info) SizeVT() (n int) {
 	l = len(m.CopyOf)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ModifiedDoubt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ModifiedDoubt))
 	}
 	if m.RetainedUntil != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.RetainedUntil))
@@ -10901,6 +10915,25 @@ func (m *Info) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CopyOf = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 1240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetainedUntil", wireType)
@@ -19067,6 +19100,25 @@ func (m *Info) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.CopyOf = stringValue
 			iNdEx = postIndex
+		case 1240:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ModifiedDoubt", wireType)
+			}
+			m.ModifiedDoubt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ModifiedDoubt |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1540:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RetainedUntil", wireType)
