@@ -66,7 +66,7 @@ type ledShard struct {
 func (m metaMetrics) ledShards(yield func(ledShard, ...string)) {
 	for shard := uint32(1); int(shard) <= m.Meta.Shards(); shard++ {
 		if answer, leading := m.server.Peek(shard, catalog.SummaryQuery()); leading {
-			yield(ledShard{answer.Summary, m.repairer.Health(shard), time.Duration(answer.Overdue)}, fmt.Sprint(shard))
+			yield(ledShard{answer.Summary, m.repairer.Health(shard), answer.Lateness()}, fmt.Sprint(shard))
 		}
 	}
 }
@@ -84,7 +84,7 @@ func (m metaMetrics) shards() prometheus.Collector {
 		metrics.Number("quarry_shard_unstriped_files", "Cold files that wait in copies for more stores.", ledShard.GetUnstripedFiles),
 		metrics.Flag("quarry_repack_paused", "Whether background repacking is paused.", ledShard.GetRepackPaused),
 		metrics.Number("quarry_repack_backlog_files", "Files that await a repack.", ledShard.GetBacklogFiles),
-		metrics.Number("quarry_repack_overdue_seconds", "How long the first of them has been due.", func(s ledShard) float64 { return s.overdue.Seconds() }),
+		metrics.Number("quarry_repack_overdue_seconds", "How long the first of them, or its next staged byte, has been due.", func(s ledShard) float64 { return s.overdue.Seconds() }),
 		metrics.Number("quarry_repack_swaps_total", "Swaps committed.", ledShard.GetSwaps),
 		metrics.Number("quarry_repack_written_bytes_total", "Bytes that those swaps rewrote.", ledShard.GetRepackedBytes),
 		metrics.Number("quarry_repair_endangered_slabs", "Slabs that lack a good copy, as of the last survey.", func(s ledShard) int64 { return s.UnderReplicated }),

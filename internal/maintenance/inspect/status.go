@@ -132,7 +132,7 @@ func (in Inspector) Status(ctx context.Context) Status {
 	}
 	for _, answer := range seen.summaries {
 		if answer != nil {
-			status.add(answer.Summary, time.Duration(answer.Overdue))
+			status.add(answer.Summary, answer.Lateness())
 		} else {
 			status.SilentShards++
 		}

@@ -1544,6 +1544,8 @@ type Answer struct {
 	Summary    *Summary   `protobuf:"bytes,18,opt,name=summary,proto3" json:"summary,omitempty"`
 	// How long the oldest file in the repack queue has been due.
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
+	// The same for the next staged bytes of the files at its head, which are due anew after each window. It needs protocol.StagedLateness.
+	StagedOverdue int64 `protobuf:"varint,1232,opt,name=staged_overdue,json=stagedOverdue,proto3" json:"staged_overdue,omitempty"`
 	// To a FileQuery with detail, and to a query for the summary: the shard's time.
 	Now int64 `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
 	// To a FileQuery with detail: repacks are to index the file's lines. It needs protocol.LineIndexes.
@@ -1802,6 +1804,13 @@ func (x *Answer) GetSummary() *Summary {
 func (x *Answer) GetOverdue() int64 {
 	if x != nil {
 		return x.Overdue
+	}
+	return 0
+}
+
+func (x *Answer) GetStagedOverdue() int64 {
+	if x != nil {
+		return x.StagedOverdue
 	}
 	return 0
 }
@@ -2334,7 +2343,7 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
 	"\x05names\x18\x02 \x03(\tR\x05names\x12.\n" +
 	"\aextents\x18\x03 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12\x19\n" +
-	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xc2\f\n" +
+	"\atrashed\x18\x84\a \x01(\bR\atrashed\"\xea\f\n" +
 	"\x06Answer\x12.\n" +
 	"\x06result\x18\x01 \x01(\v2\x16.quarry.catalog.ResultR\x06result\x12.\n" +
 	"\aextents\x18\x02 \x03(\v2\x14.quarry.entry.ExtentR\aextents\x12 \n" +
@@ -2372,7 +2381,8 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\x04uses\x18\x11 \x03(\v2\x13.quarry.catalog.UseR\x04uses\x12-\n" +
 	"\x06owners\x18G \x03(\v2\x15.quarry.catalog.OwnerR\x06owners\x121\n" +
 	"\asummary\x18\x12 \x01(\v2\x17.quarry.catalog.SummaryR\asummary\x12\x18\n" +
-	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12\x10\n" +
+	"\aoverdue\x18\x13 \x01(\x03R\aoverdue\x12&\n" +
+	"\x0estaged_overdue\x18\xd0\t \x01(\x03R\rstagedOverdue\x12\x10\n" +
 	"\x03now\x18\x14 \x01(\x03R\x03now\x12\x19\n" +
 	"\aindexed\x18\xbc\n" +
 	" \x01(\bR\aindexed\x12*\n" +

@@ -619,6 +619,7 @@ func (m *Answer) CloneVT() *Answer {
 	r.PendingGc = m.PendingGc.CloneVT()
 	r.Summary = m.Summary.CloneVT()
 	r.Overdue = m.Overdue
+	r.StagedOverdue = m.StagedOverdue
 	r.Now = m.Now
 	r.Indexed = m.Indexed
 	r.Deferred = m.Deferred
@@ -2288,6 +2289,9 @@ func (this *Answer) EqualVT(that *Answer) bool {
 		}
 	}
 	if !this.Errands.EqualVT(that.Errands) {
+		return false
+	}
+	if this.StagedOverdue != that.StagedOverdue {
 		return false
 	}
 	if string(this.ExtentPage) != string(that.ExtentPage) {
@@ -4147,6 +4151,13 @@ func (m *Answer) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x82
 	}
+	if m.StagedOverdue != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StagedOverdue))
+		i--
+		dAtA[i] = 0x4d
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.Errands != nil {
 		size, err := m.Errands.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -5848,6 +5859,9 @@ func (m *Answer) SizeVT() (n int) {
 	if m.Errands != nil {
 		l = m.Errands.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StagedOverdue != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StagedOverdue))
 	}
 	l = len(m.ExtentPage)
 	if l > 0 {
@@ -10603,6 +10617,25 @@ func (m *Answer) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedOverdue", wireType)
+			}
+			m.StagedOverdue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedOverdue |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtentPage", wireType)
@@ -16136,6 +16169,25 @@ func (m *Answer) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 1232:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StagedOverdue", wireType)
+			}
+			m.StagedOverdue = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StagedOverdue |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 1280:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ExtentPage", wireType)

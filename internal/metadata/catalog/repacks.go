@@ -82,6 +82,30 @@ func (q *repackScheduler) oldest(now int64) int64 {
 	return now
 }
 
+// stagedOverdue looks only at a few files and extents, as the summary is asked for often. If more files are due, the queue itself shows the delay.
+func (v *View) stagedOverdue() (overdue int64) {
+	const few = 8
+	if !v.summary.Allows(protocol.StagedLateness) {
+		return 0
+	}
+	for _, key := range firstKeys(v.r, v.repacks.start(), repackQueue.key(uint64(v.now)+1), few) {
+		e, seen := v.entries.live(number(key, 1)), 0
+		if p := e.GetProgress(); p.GetCursor() == 0 || p.StagedExtents == 0 || e.EditPending() {
+			continue
+		}
+		v.pages.scanExtents(e, e.Progress.Cursor, e.Size, func(x *entry.Extent) bool {
+			if seen++; x.Chunk.Staged { // A restored extent keeps its old time, so the hold's counts too.
+				overdue = max(overdue, v.now-max(x.WrittenAt, v.holds.get(x.Chunk.Slab).GetMadeAt())-int64(RepackDelay))
+			}
+			return !x.Chunk.Staged && seen < few
+		})
+	}
+	return overdue
+}
+
+// Lateness takes the answer to a SummaryQuery, and is how far behind its repacks an operator should be told that the shard is.
+func (a *Answer) Lateness() time.Duration { return time.Duration(max(a.Overdue, a.StagedOverdue)) }
+
 func (q *repackScheduler) countRefusal(input uint32) {
 	if q.summary.Refusals == nil {
 		q.summary.Refusals = make([]int64, entry.InputExtents+1)

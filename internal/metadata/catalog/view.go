@@ -106,7 +106,7 @@ func (a *Answer) Outcome() Outcome { return a.GetResult().GetOutcome() }
 func (v *View) Version(file uint64) uint64 { return v.entries.live(file).GetVersion() }
 
 func (v *View) summarize() *Answer {
-	return &Answer{Summary: v.summary, Now: v.now, Overdue: v.now - v.repacks.oldest(v.now)}
+	return &Answer{Summary: v.summary, Now: v.now, Overdue: v.now - v.repacks.oldest(v.now), StagedOverdue: v.stagedOverdue()}
 }
 
 // SummaryQuery asks for a shard's summary, and how late its repacks are.
