@@ -50,5 +50,6 @@ const NotedSilences = Hardening
 
 // DoubtedTimes dates the bytes that are written while a shard doubts the time by both bounds, and tells a listing of that doubt.
 const DoubtedTimes = Hardening
+
 // StagedLateness has a shard tell how late the staged bytes are that a long repack has yet to reach.
 const StagedLateness = Hardening
