@@ -30,6 +30,10 @@ type Info struct {
 	OtherNames int `json:"other_names,omitempty"`
 	// NamedAt is when a link or a rename gave the file the name that was asked for, or zero. Only reads report it.
 	NamedAt time.Time `json:"named_at,omitzero"`
+	// ChangedAt is Modified with fractions of a second. WrittenAt is the last change of content if a link or a rename
+	// has come since, or else zero. Only reads report them.
+	ChangedAt time.Time `json:"changed_at,omitzero"`
+	WrittenAt time.Time `json:"written_at,omitzero"`
 	// Extents is how many separately stored pieces the file has. Only reads report it.
 	Extents int64 `json:"extents,omitempty"`
 	// Only reads report the headers that the file was written with. Its bytes are read as
@@ -54,7 +58,7 @@ func parseInfo(header http.Header) (Info, error) {
 	if mediaType := header.Get("Content-Type"); mediaType != "application/octet-stream" { // That is what a file without one gets.
 		info.ContentType = mediaType
 	}
-	var errs [10]error
+	var errs [12]error
 	info.Version, errs[0] = strconv.ParseInt(header.Get("Quarry-Version"), 10, 64)
 	info.Size, errs[1] = strconv.ParseInt(header.Get("Quarry-Size"), 10, 64)
 	info.Modified, errs[2] = http.ParseTime(header.Get("Last-Modified"))
@@ -75,6 +79,12 @@ func parseInfo(header http.Header) (Info, error) {
 	}
 	if named := header.Get("Quarry-Named-At"); named != "" {
 		info.NamedAt, errs[8] = time.Parse(time.RFC3339Nano, named)
+	}
+	if changed := header.Get("Quarry-Changed-At"); changed != "" {
+		info.ChangedAt, errs[10] = time.Parse(time.RFC3339Nano, changed)
+	}
+	if written := header.Get("Quarry-Written-At"); written != "" {
+		info.WrittenAt, errs[11] = time.Parse(time.RFC3339Nano, written)
 	}
 	if mtime := header.Get(mtimeHeader); mtime != "" {
 		info.Mtime, errs[6] = time.Parse(time.RFC3339Nano, mtime)

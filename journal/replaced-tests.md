@@ -1998,3 +1998,8 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - `TestARefusalAfterSilenceDoesNotPassForARefusal` and the batch's test wanted a 412 to leave doubt.
 - `TestAnOTLPRecordIsReadAsIfItsUnknownFieldsWereNotThere` wanted a value of unknown fields dropped. Its records must now keep them, and those with a value must still ignore them.
 - `TestAFailureKeepsItsStatusUnlessItIsLate` wanted the field that crashes botocore. It is still wanted for minio-go.
+
+## The mount, from version 12
+
+- `TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied` allowed one `ESTALE`. It now allows none.
+- `TestAProgramStaysInAFolderWhoseMarkerIsMadeAgain` deleted the marker with `quarry rm`, which now refuses a folder. It uses HTTP, and holds the folder open meanwhile.

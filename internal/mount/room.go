@@ -23,12 +23,16 @@ type room struct {
 	answered time.Time
 }
 
-// Statfs never fails, as find, tail and others call it only to learn the type. Where it knows of no room, it shows none.
-func (d *folder) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno {
+func (d *folder) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno { return d.m.statfs(out) }
+
+func (f *file) Statfs(_ context.Context, out *fuse.StatfsOut) syscall.Errno { return f.m.statfs(out) }
+
+// statfs never fails, as find, tail and others call it only to learn the type. Where it knows of no room, it shows none.
+func (m *Mount) statfs(out *fuse.StatfsOut) syscall.Errno {
 	const blockBytes = 4096
 	*out = fuse.StatfsOut{Bsize: blockBytes, Frsize: blockBytes, NameLen: 255}
-	if !d.m.options.ReadOnly {
-		known := d.m.presentRoom()
+	if !m.options.ReadOnly {
+		known := m.presentRoom()
 		out.Bfree = uint64(known.FreeBytes / blockBytes)
 		out.Bavail, out.Blocks = out.Bfree, out.Bfree+uint64(known.UsedBytes+blockBytes-1)/blockBytes
 	}

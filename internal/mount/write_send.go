@@ -35,10 +35,13 @@ func (q *writeQueue) sendAppend(r run) error {
 		}
 		result, err := name.Append(q.file.m.ctx, r.data, options...)
 		if err == nil {
+			q.file.noteContent(result.Info)
 			q.size.Store(result.Size)
 			q.ownSize.Store(r.kernelEnd)
 		} else if inDoubt == nil && errors.Is(err, client.ErrUnknownOutcome) {
 			inDoubt = &name
+		} else if inDoubt == nil && errors.Is(err, client.ErrPreconditionFailed) {
+			key = rand.Text() // No attempt with the old one can land, and it would be refused even once the file has this name again.
 		}
 		if r.resumesCall && isRefusal(err, client.ErrPreconditionFailed) {
 			_, err = q.file.m.statOf(name, q.file.id)
@@ -79,7 +82,7 @@ func (q *writeQueue) sendIfSize(name client.File, r run, size int64) error {
 	}
 	result, err := name.Append(q.file.m.ctx, r.data, client.IfFileID(q.file.id), client.IfSize(size))
 	if err == nil {
-		q.noteStored(r, result.Size)
+		q.noteStored(r, result.Info)
 	}
 	return err
 }
@@ -88,15 +91,16 @@ func (q *writeQueue) overwrite(name client.File, r run, conditions ...client.Wri
 	defer q.file.rewrites.Add(1)
 	info, err := name.Overwrite(q.file.m.ctx, r.offset, r.data, append(conditions, client.IfFileID(q.file.id))...)
 	if err == nil {
-		q.noteStored(r, info.Size)
+		q.noteStored(r, info)
 	}
 	return err
 }
 
-func (q *writeQueue) noteStored(r run, size int64) {
-	q.size.Store(size)
+func (q *writeQueue) noteStored(r run, left client.Info) {
+	q.file.noteContent(left)
+	q.size.Store(left.Size)
 	// Another host may have shortened the file. But the kernel knows its new size only if the run ends there.
-	if r.kernelEnd == size || r.kernelEnd > q.ownSize.Load() {
+	if r.kernelEnd == left.Size || r.kernelEnd > q.ownSize.Load() {
 		q.ownSize.Store(r.kernelEnd)
 	}
 }

@@ -75,7 +75,10 @@ func mountAs(t testing.TB, program string, cluster *testcluster.Cluster, attribu
 	}()
 	h.stop = sync.OnceValue(func() error {
 		_ = command.Process.Signal(syscall.SIGTERM)
-		t.Logf("the mount has said: %s", <-rest)
+		said := string(<-rest)
+		if t.Logf("the mount has said: %s", said); strings.Contains(said, "panic in FS handler") || strings.Contains(said, "panic: ") { // The library recovers, and answers EIO.
+			t.Error("the mount has panicked")
+		}
 		return command.Wait()
 	})
 	t.Cleanup(func() { _ = h.stop() })

@@ -87,3 +87,31 @@ func TestAnAppendToAFileThatWasOnlyListedOverwritesNoOtherHost(t *testing.T) {
 		h.want("tr -d . <"+name, "first\n"+theirs)
 	}
 }
+
+func TestASweepOfAListedFolderAsksForFewFilesByThemselves(t *testing.T) {
+	t.Parallel()
+	const files = 400
+	var requests atomic.Int64
+	cluster := shared.Get(t)
+	fill(t, cluster, "d/e", files)
+	h := mountBehind(t, cluster, refusing(t, cluster, 0, "", func(url.Values) bool { return requests.Add(1) < 0 }))
+	for _, sweep := range []string{"ls -l d/e", "du d", `perl -e '@all = glob "d/e/*"; sleep 1; stat or die for @all'`} {
+		testcluster.Eventually(t, testcluster.Timeout, func() error { // On a busy machine a page can be too old when it comes.
+			requests.Store(0)
+			if h.shell(sweep); requests.Load() > files {
+				return fmt.Errorf("%s has made %d requests", sweep, requests.Load())
+			}
+			return nil
+		})
+	}
+}
+
+func TestAPathThroughAFolderThatWasJustListedReachesItsSuccessor(t *testing.T) {
+	t.Parallel()
+	a, b := mount(t, shared.Get(t)), mount(t, shared.Get(t))
+	b.shell("mkdir -p d/e")
+	for round, call := range []string{"cat d/e/$n", "ls d/e", "cd d/e; ls", ": >d/e/own; rm d/e/own; ls d/e", "rm d/e/$n; echo $n"} {
+		a.want(fmt.Sprintf("n=%d; ls -l d/e >/dev/null; test -d d/e; (cd %s; mv d old$n; mkdir -p d/e; echo $n >d/e/$n); %s", round, b.dir, call), fmt.Sprintln(round))
+	}
+	a.shell("ls d/e; test -d d/e; rmdir " + b.path("d/e") + "; test ! -e d/e")
+}

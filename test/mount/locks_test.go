@@ -93,3 +93,41 @@ func TestTwoMountsDoNotBothLockAFolder(t *testing.T) {
 		t.Error("both get the lock")
 	}
 }
+
+// It runs alone, as another test's child would hold the lock between its fork and its exec.
+func TestALockEndsWithItsLastClose(t *testing.T) {
+	h := mount(t, shared.Get(t), "--local-locks")
+	next := h.appender("log")
+	for round := range 100 {
+		lock := func(file *os.File, flock int, record int16) error {
+			if round%2 == 0 {
+				return unix.Flock(int(file.Fd()), flock|unix.LOCK_NB)
+			}
+			return unix.FcntlFlock(file.Fd(), unix.F_OFD_SETLK, &unix.Flock_t{Type: record})
+		}
+		first := h.appender("log")
+		check(t, lock(first, unix.LOCK_EX, unix.F_WRLCK))
+		write(t, first, "line\n")
+		check(t, first.Close())
+		check(t, lock(next, unix.LOCK_EX, unix.F_WRLCK))
+		check(t, lock(next, unix.LOCK_UN, unix.F_UNLCK))
+	}
+}
+
+// Each program takes a lock, and once all have theirs, waits for the next one's.
+func TestOneOfARingOfWaitersIsToldOfItsDeadlock(t *testing.T) {
+	t.Parallel()
+	const program = `use Fcntl; my ($own, $wanted, $first, $count) = @ARGV;
+		sub take { open(my $f, "+<", $_[0]) or die; push @open, $f; my $lock = pack("ssx4qqlx4", $_[1], 0, 0, 1, 0); fcntl($f, F_SETLKW, $lock) }
+		take($own, $first eq "shared" ? F_RDLCK : F_WRLCK) or die; mkdir "$ENV{READY}/$$"; select(undef, undef, undef, 0.01) while (() = glob "$ENV{READY}/*") < $count;
+		print take($wanted, F_WRLCK) ? "granted\n" : $!{EDEADLK} ? "deadlock\n" : "$!\n"`
+	h := mount(t, shared.Get(t), "--local-locks")
+	h.shell("touch a b c")
+	for ring, want := range map[string]string{
+		"'a a shared 2' 'a a shared 2'":       "deadlock granted\n",
+		"'a b own 3' 'b c own 3' 'c a own 3'": "deadlock granted granted\n",
+		"'a b own 2' 'b c own 2'":             "granted granted\n",
+	} {
+		h.want(fmt.Sprintf("export READY=%s; (for p in %s; do timeout 60 perl -e '%s' $p & done; wait) | sort | xargs", t.TempDir(), ring, program), want)
+	}
+}

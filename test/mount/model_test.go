@@ -131,8 +131,32 @@ func (r *tree) callOnFile() (_ string, err error) {
 	}
 }
 
+// ask makes a call that changes no file. It has random numbers of its own, so that it does not alter a seed's history.
+func (r *tree) ask(random *rand.Rand) (string, error) {
+	file, asker := r.open[random.IntN(len(r.open))], tree{dir: r.dir, random: random}
+	var room unix.Statfs_t
+	switch question := random.IntN(4); {
+	case file == nil || question == 0:
+		return "access", unix.Access(asker.path(), []uint32{unix.F_OK, unix.R_OK, unix.W_OK, unix.X_OK}[random.IntN(4)])
+	case question == 1:
+		err := unix.Fstatfs(int(file.Fd()), &room)
+		return fmt.Sprint("room: ", room.Bsize > 0, room.Namelen), err
+	}
+	again, err := os.Open(fmt.Sprint("/proc/self/fd/", file.Fd())) // Its position is its own.
+	if err != nil {
+		return "reopen", err
+	}
+	defer again.Close()
+	end, err := again.Seek(0, io.SeekEnd)
+	_, beyond := again.Seek(end+random.Int64N(2), []int{unix.SEEK_DATA, unix.SEEK_HOLE}[random.IntN(2)]) // A disk has holes before that.
+	return fmt.Sprint("end at ", end, errors.Is(beyond, unix.ENXIO)), err
+}
+
 func (r *tree) call() string {
-	outcome, err := []func() (string, error){r.callOnNames, r.callOnFile}[r.random.IntN(2)]()
+	return outcomeOf([]func() (string, error){r.callOnNames, r.callOnFile}[r.random.IntN(2)]())
+}
+
+func outcomeOf(outcome string, err error) string {
 	if errno, isErrno := errors.AsType[syscall.Errno](err); isErrno {
 		err = errno
 	}
@@ -183,6 +207,13 @@ func compareRandomCalls(t *testing.T, hosts int) {
 						check(t, errors.Join(file.Close(), mounted.open[slot].Close()))
 						model.open[slot], mounted.open[slot] = nil, nil
 					}
+				}
+				if step%4 != 0 {
+					continue
+				}
+				questions := func() *rand.Rand { return rand.New(rand.NewPCG(seed, uint64(step)+2)) }
+				if got, want := outcomeOf(mounted.ask(questions())), outcomeOf(model.ask(questions())); got != want {
+					t.Fatalf("after step %d: got %s, want %s", step, got, want)
 				}
 			}
 			mount(t, shared.Get(t)).shell("diff -r . " + model.dir)

@@ -16,7 +16,7 @@ func TestARetainedFileOnlyGrowsThroughAMount(t *testing.T) {
 	rule := func(prefix string) string { return `{"prefix": "` + t.Name() + prefix + `", "retain_seconds": 3600}` }
 	cluster.Admin(0).Do(t, http.MethodPut, "/v1/buckets/default", []byte(`{"rules": [`+rule("/kept/")+", "+rule("/mixed/kept")+`]}`)).Want(t, http.StatusOK)
 	h := mount(t, cluster)
-	h.shell("mkdir kept; echo wired 900 > kept/log; echo more >> kept/log; touch kept/log; echo forged > other; cp -p other kept/copy")
+	h.shell("umask 022; mkdir kept; echo wired 900 > kept/log; echo more >> kept/log; touch kept/log; echo forged > other; cp -p other kept/copy")
 	for _, script := range []string{
 		"rm kept/log", "mv kept/log out", "mv other kept/log", "mv kept moved", "mv kept moved", "ln kept/log link", "cp other kept/log", "truncate -s 5 kept/log",
 		"echo 1 | dd of=kept/log bs=1 seek=6 count=1 conv=notrunc,fsync", "sed -i s/9/1/ kept/log",
@@ -31,5 +31,6 @@ func TestARetainedFileOnlyGrowsThroughAMount(t *testing.T) {
 	if listing := h.shell(quarry(t, cluster) + " ls -r default/"); strings.Contains(listing, "renaming") {
 		t.Errorf("a claim is left:\n%s", listing)
 	}
+	h.want("stat -c %a kept/copy; chmod 600 kept/copy; stat -c %a kept/copy", "644\n600\n")
 	h.want("echo last >> kept/log; cat kept/log kept/copy", "wired 900\nmore\nlast\nforged\n")
 }

@@ -5,6 +5,7 @@ package mount_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -101,11 +102,28 @@ func TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied(t *testin
 	check(t, err)
 	stored.Put(nil)
 	write(t, log, "a longer new line\n")
-	end, err := log.Seek(0, io.SeekEnd)
-	if errors.Is(err, syscall.ESTALE) { // The call that finds the rewrite drops the pages, and the kernel then discards its size.
-		end, err = log.Seek(0, io.SeekEnd)
-	}
-	if end != int64(len("a longer new line\n")) {
+	if end, err := log.Seek(0, io.SeekEnd); end != int64(len("a longer new line\n")) {
 		t.Errorf("the end is at %d: %v", end, err)
+	}
+}
+
+func TestEachCallFindsARewriteOfAFileThatWasSent(t *testing.T) {
+	t.Parallel()
+	h := mount(t, shared.Get(t))
+	for _, size := range []int64{0, 5, 20_000} {
+		for _, whence := range []int{io.SeekEnd, unix.SEEK_HOLE, -1} {
+			name := fmt.Sprint(size, whence)
+			stored := shared.Get(t).File(t, t.Name()+"/"+name)
+			stored.Put(make([]byte, 10_000))
+			log := h.appender(name)
+			_, err := sendRest(t, log)
+			check(t, err)
+			stored.Put(make([]byte, size))
+			if whence < 0 {
+				check(t, unix.Access(fmt.Sprint("/proc/self/fd/", log.Fd()), unix.R_OK))
+			} else if end, err := log.Seek(0, whence); end != size || err != nil && (size > 0 || whence == io.SeekEnd || !errors.Is(err, syscall.ENXIO)) {
+				t.Errorf("seek %d finds the end at %d, want %d: %v", whence, end, size, err)
+			}
+		}
 	}
 }

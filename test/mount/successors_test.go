@@ -235,7 +235,10 @@ func TestAProgramStaysInAFolderWhoseMarkerIsMadeAgain(t *testing.T) {
 	t.Parallel()
 	cluster := shared.Get(t)
 	a, b := mount(t, cluster), mount(t, cluster)
-	a.want(httpCalls(t, cluster)+fmt.Sprintf("mkdir d; cd d; : >log; del d/; : >%s; ls", b.path("d/other")), "log\nother\n")
+	a.shell("mkdir d; : >d/log")
+	inside := a.open("d", os.O_RDONLY)
+	cluster.File(t, t.Name()+"/d/").Delete()
+	a.want(fmt.Sprintf(": >%s; cd /proc/%d/fd/%d; ls", b.path("d/other"), os.Getpid(), inside.Fd()), "log\nother\n")
 }
 
 func TestAProgramReopensItsLogWhileTheMarkersShardIsDown(t *testing.T) {

@@ -62,10 +62,15 @@ func (a *Attributes) With(field *Field) *Attributes {
 
 // Listed returns what a listing shows of the attributes, or nil.
 func (a *Attributes) Listed() *Attributes {
-	if mtime := FindMtime(a.GetFields()); mtime != nil {
-		return &Attributes{Fields: []*Field{mtime}, Sums: a.Sums}
-	} else if sums := a.GetSums(); sums != nil {
-		return &Attributes{Sums: sums}
+	var fields []*Field
+	if IsPrivateType(a.Field(TypeField)) {
+		fields = append(fields, &Field{Name: TypeField, Value: PrivateType("")})
 	}
-	return nil
+	if mtime := FindMtime(a.GetFields()); mtime != nil {
+		fields = append(fields, mtime)
+	}
+	if fields == nil && a.GetSums() == nil {
+		return nil
+	}
+	return &Attributes{Fields: fields, Sums: a.Sums}
 }

@@ -4,6 +4,7 @@ import (
 	"net/http"
 	"strings"
 
+	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/gateway/httpserver"
 )
@@ -28,6 +29,8 @@ type listedJSON struct {
 	RewriteVersion uint64 `json:"rewrite_version,omitempty"`
 	OtherNames     uint32 `json:"other_names,omitempty"`
 	NamedAt        string `json:"named_at,omitempty"`
+	WrittenAt      string `json:"written_at,omitempty"`
+	Private        bool   `json:"private,omitempty"`
 }
 
 func (x *exchange) list() error {
@@ -66,6 +69,10 @@ func (x *exchange) list() error {
 func describeListed(item files.Listed) listedJSON {
 	file := listedJSON{Key: item.Key, Size: item.Size, Modified: formatTime(item.Info.ChangedAt()), Mtime: formatMtime(item.Info.Attributes)}
 	file.FileID, file.RewriteVersion, file.OtherNames = item.Info.File, item.Info.RewriteVersion, item.Info.OtherNames
+	file.Private = entry.IsPrivateType(item.Info.Attributes.Field(entry.TypeField))
+	if item.Info.ModifiedAt != item.Info.ChangedAt() {
+		file.WrittenAt = formatTime(item.Info.ModifiedAt)
+	}
 	if item.Info.NamedAt != 0 {
 		file.NamedAt = formatTime(item.Info.NamedAt)
 	}

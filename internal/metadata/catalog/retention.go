@@ -55,20 +55,21 @@ func (s *Shard) keepsLife(e *entry.Entry, expiry *entry.Expiry) bool {
 	return !s.summary.Allows(protocol.ListedRetention) || e.KeepsLifeWith(expiry, e.Expiry)
 }
 
-// retypes reports whether a client's time comes with a type that would replace the file's.
+// retypes reports whether a client's time comes with a type that would replace the file's. A mount's chmod leaves the type as it is.
 func (s *Shard) retypes(c *Change, e *entry.Entry) bool {
 	if c.Verb != Verb_VERB_SET_ATTRIBUTES || !s.summary.Allows(protocol.ListedRetention) {
 		return false
 	}
 	had := e.Attributes.Field(entry.TypeField)
-	return had != "" && e.Attributes.WithType(c.Fields).Field(entry.TypeField) != had
+	return had != "" && entry.PublicType(e.Attributes.WithType(c.Fields).Field(entry.TypeField)) != entry.PublicType(had)
 }
 
 // importOnlyAdds allows a first type, which the original may have got with a client's time.
 // It need not judge a missing type, or an expiry that rules have given: the file keeps its type, and the longer life.
 func (s *Shard) importOnlyAdds(c *Change, e *entry.Entry) bool {
 	var mayDiffer []string
-	if e.Attributes.Field(entry.TypeField) == "" || c.newAttributes().Field(entry.TypeField) == "" || !s.summary.Allows(protocol.ListedRetention) {
+	had, given := e.Attributes.Field(entry.TypeField), c.newAttributes().Field(entry.TypeField)
+	if had == "" || given == "" || entry.PublicType(had) == entry.PublicType(given) || !s.summary.Allows(protocol.ListedRetention) {
 		mayDiffer = []string{entry.TypeField}
 	}
 	return e.Attributes.SaysTheSame(c.newAttributes(), mayDiffer...) && (c.Past.Ruled || s.keepsLife(e, s.rules.expiryOf(c, c.Target.Name)))
