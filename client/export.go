@@ -29,6 +29,8 @@ type Counted struct {
 	Modified time.Time `json:"modified"`
 	// Stamp changes with the rest of the file's [Description].
 	Stamp uint64 `json:"stamp,string"`
+	// MayBeMended is false of a file that cannot have had an ambiguous record before version 10 of a cluster.
+	MayBeMended bool `json:"may_be_mended,omitempty"`
 }
 
 // CensusPage is a part of a census.

@@ -17,7 +17,7 @@ import (
 const exportsAtOnce = 4
 
 // KeptInDoubt returns a name of each file that the mending may keep for longer than its rules would have (see [entry.Entry.Mend]).
-// It reads the descriptions of all files, unless no rule has a TTL.
+// It takes a census, unless no rule has a TTL.
 func KeptInDoubt(ctx context.Context, c *client.Client) (names []string, _ error) {
 	rules, err := currentRules(ctx, c)
 	if err != nil || !slices.ContainsFunc(rules.Rules, func(r *entry.Rule) bool { return r.Expiry.GetTtl() > 0 }) {
@@ -42,7 +42,8 @@ func KeptInDoubt(ctx context.Context, c *client.Client) (names []string, _ error
 			if err != nil {
 				return err
 			}
-			for files := range slices.Chunk(page.Files, client.MaxExported) {
+			suspects := slices.DeleteFunc(page.Files, func(file client.Counted) bool { return !file.MayBeMended })
+			for files := range slices.Chunk(suspects, client.MaxExported) {
 				wanted := make([]client.Wanted, len(files))
 				for i, file := range files {
 					wanted[i].FileID, wanted[i].SkipBytes = file.FileID, true

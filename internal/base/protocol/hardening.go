@@ -21,6 +21,9 @@ const NamedClients = Hardening
 // BackupHistories has each index of a backup say which history of its cluster it belongs to.
 const BackupHistories = Hardening
 
+// CountedDoubts has a census say which files may have had an ambiguous record before Safeguards.
+const CountedDoubts = Hardening
+
 // Refills lets an admin put a file's lost bytes back, even into a retained one, if they match its chunks' records.
 const Refills = Hardening
 

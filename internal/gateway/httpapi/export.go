@@ -39,7 +39,7 @@ func countedFiles(counted []*catalog.Counted) []client.Counted {
 	all := make([]client.Counted, len(counted))
 	for i, f := range counted {
 		content := client.Content{FileID: f.File, RewriteVersion: f.RewriteVersion, Size: f.Size}
-		all[i] = client.Counted{Content: content, Modified: time.Unix(0, f.ModifiedAt).UTC(), Stamp: f.Stamp}
+		all[i] = client.Counted{Content: content, Modified: time.Unix(0, f.ModifiedAt).UTC(), Stamp: f.Stamp, MayBeMended: f.MayBeMended}
 	}
 	return all
 }

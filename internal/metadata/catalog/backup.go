@@ -46,6 +46,7 @@ func (p *censusPage) count(e *entry.Entry) bool {
 	}
 	p.answer.Counted = append(p.answer.Counted, &Counted{
 		File: e.Id, RewriteVersion: p.rewriteVersion(e), Size: e.Size, ModifiedAt: e.ModifiedAt, Stamp: StampOf(p.description(e)),
+		MayBeMended: p.mayBeMended(e),
 	})
 	return true
 }

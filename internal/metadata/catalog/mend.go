@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // The files that an earlier version has left are mended (entry/mend.go) in the way of a change of rules: all
@@ -15,6 +16,7 @@ func mendingRulesKey() []byte { return ruleSetSpace.key(1) }
 func (t *ruleTable) beginMending() {
 	if t.summary.Files > 0 {
 		t.addChange(1)
+		t.summary.MendedAt = t.summary.Now
 		t.summary.RuleWalk.Mending = &Mending{Number: t.summary.RuleChanges, At: t.summary.Now}
 		save(t.w, mendingRulesKey(), t.current())
 	}
@@ -37,6 +39,13 @@ func (t *ruleTable) mend(e *entry.Entry) bool {
 		t.mendingRules = cmp.Or(load[entry.RuleSet](t.r, mendingRulesKey()), &entry.RuleSet{})
 	}
 	return e.Mend(t.mendingRules) || concerned
+}
+
+// mayBeMended reports whether a file's record may have been ambiguous. A permanent one shows no trace
+// of that, but must then be older than the mending, or a copy from another cluster.
+func (c *core) mayBeMended(e *entry.Entry) bool {
+	return c.summary.Allows(protocol.CountedDoubts) &&
+		(e.RulingPresumed || e.HasLostRule() || e.Expiry == nil && (e.CreatedAt <= c.summary.MendedAt || e.CopyOf != ""))
 }
 
 // lostPrefixes returns those of the recorded changes that may concern a rule which the file has lost.
