@@ -130,8 +130,11 @@ func TestAClientThatCannotSeeASettingDoesNotLoseIt(t *testing.T) {
 	}
 	unnamed("PUT", "/v1/buckets/"+in.bucket, both).Want(t, 200)
 	unnamed("PUT", "/v1/buckets/"+in.bucket, `{"trash_seconds": 60}`).Want(t, 200)
-	in.configure(`{"rules": []}`).Want(t, 200)
 	wanted := `{"files": [{"name": "` + in.bucket + `/f"}]}`
+	if answer := unnamed("POST", "/v1/exports", wanted).Want(t, 200); !strings.HasSuffix(string(answer.Body), "kept") {
+		t.Errorf("while the rule stands it is sent %v", answer)
+	}
+	in.Admin(0).Do(t, "PUT", "/v1/buckets/"+in.bucket, []byte(`{"rules": []}`)).Want(t, 200)
 	if answer := unnamed("POST", "/v1/exports", wanted).Want(t, 200); !strings.Contains(string(answer.Body), "upgrade this program") {
 		t.Errorf("it is sent %v", answer)
 	}

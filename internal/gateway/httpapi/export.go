@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"bufio"
-	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -73,7 +72,10 @@ func (x *exchange) export() error {
 	x.answering = true
 	out := bufio.NewWriterSize(x.w, 64<<10)
 	for file, err := range x.Files.ExportAll(x.ctx, wanted) {
-		if err = cmp.Or(err, x.checkFileIsSeen(file.Description)); err != nil {
+		if err == nil {
+			err = x.checkFileIsSeen(file)
+		}
+		if err != nil {
 			err = json.NewEncoder(out).Encode(map[string]*client.Error{"error": refusalOf(err)})
 		} else {
 			err = sendExported(x.ctx, file, out)

@@ -43,10 +43,15 @@ func (x *exchange) checkRulesAreSeen(rules []*entry.Rule) error {
 	return err
 }
 
-// checkFileIsSeen refuses such a client the export of a file whose copy would lack its retention.
-func (x *exchange) checkFileIsSeen(file *entry.Description) error {
-	if file.GetPast().GetRetention() != 0 && x.mayMissSettings() {
-		return invalid("the file has a retention: %s", upgradeAdvice)
+// checkFileIsSeen refuses such a client the export of a file whose copy would lack its retention. A bucket's
+// document is copied as it is, so a copy does get the retention that a rule still gives to one of its names.
+func (x *exchange) checkFileIsSeen(file files.Exported) error {
+	if !x.mayMissSettings() || file.Info.RetainedUntil <= file.Info.AsOf {
+		return nil
+	}
+	rules := x.Buckets.CachedRules()
+	if !slices.ContainsFunc(file.Description.Names, func(name string) bool { return rules.RetentionOf(name) >= file.Description.Past.Retention }) {
+		return invalid("the file has a retention that no rule gives it any more: %s", upgradeAdvice)
 	}
 	return nil
 }
