@@ -1900,7 +1900,9 @@ type Counted struct {
 	Size           int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
 	ModifiedAt     int64                  `protobuf:"varint,4,opt,name=modified_at,json=modifiedAt,proto3" json:"modified_at,omitempty"`
 	// A hash of the rest of its description.
-	Stamp         uint64 `protobuf:"fixed64,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	Stamp uint64 `protobuf:"fixed64,5,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// The mending may keep it for longer than its rules would have (mend.go). It needs protocol.CountedDoubts.
+	MayBeMended   bool `protobuf:"varint,1210,opt,name=may_be_mended,json=mayBeMended,proto3" json:"may_be_mended,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1968,6 +1970,13 @@ func (x *Counted) GetStamp() uint64 {
 		return x.Stamp
 	}
 	return 0
+}
+
+func (x *Counted) GetMayBeMended() bool {
+	if x != nil {
+		return x.MayBeMended
+	}
+	return false
 }
 
 type Listed struct {
@@ -2395,14 +2404,15 @@ const file_internal_metadata_catalog_queries_proto_rawDesc = "" +
 	"\bfounding\x18\xca\x01 \x01(\x06R\bfounding\x12\"\n" +
 	"\fstale_cursor\x18\xdc\x01 \x01(\bR\vstaleCursor\x12@\n" +
 	"\vprefix_feed\x18\x88\t \x01(\v2\x1e.quarry.catalog.PrefixFeedPageR\n" +
-	"prefixFeed\"\x91\x01\n" +
+	"prefixFeed\"\xb6\x01\n" +
 	"\aCounted\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12'\n" +
 	"\x0frewrite_version\x18\x02 \x01(\x04R\x0erewriteVersion\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1f\n" +
 	"\vmodified_at\x18\x04 \x01(\x03R\n" +
 	"modifiedAt\x12\x14\n" +
-	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\"F\n" +
+	"\x05stamp\x18\x05 \x01(\x06R\x05stamp\x12#\n" +
+	"\rmay_be_mended\x18\xba\t \x01(\bR\vmayBeMended\"F\n" +
 	"\x06Listed\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12(\n" +
 	"\x04info\x18\x02 \x01(\v2\x14.quarry.catalog.InfoR\x04info\"\xee\x03\n" +

@@ -776,6 +776,7 @@ func (m *Counted) CloneVT() *Counted {
 	r.Size = m.Size
 	r.ModifiedAt = m.ModifiedAt
 	r.Stamp = m.Stamp
+	r.MayBeMended = m.MayBeMended
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2332,6 +2333,9 @@ func (this *Counted) EqualVT(that *Counted) bool {
 		return false
 	}
 	if this.Stamp != that.Stamp {
+		return false
+	}
+	if this.MayBeMended != that.MayBeMended {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -4670,6 +4674,18 @@ func (m *Counted) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MayBeMended {
+		i--
+		if m.MayBeMended {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd0
+	}
 	if m.Stamp != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.Stamp))
@@ -5897,6 +5913,9 @@ func (m *Counted) SizeVT() (n int) {
 	}
 	if m.Stamp != 0 {
 		n += 9
+	}
+	if m.MayBeMended {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -10846,6 +10865,26 @@ func (m *Counted) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeMended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeMended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -16395,6 +16434,26 @@ func (m *Counted) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Stamp = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MayBeMended", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MayBeMended = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -190,9 +190,11 @@ type Summary struct {
 	// Where the counters went on when the latest timeline began.
 	Floor uint64 `protobuf:"varint,31,opt,name=floor,proto3" json:"floor,omitempty"`
 	// The floor of the latest timeline that began with a recovery.
-	RecoveredFloor uint64     `protobuf:"varint,190,opt,name=recovered_floor,json=recoveredFloor,proto3" json:"recovered_floor,omitempty"`
-	SetBack        *SetBack   `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
-	Barriers       []*Barrier `protobuf:"bytes,121,rep,name=barriers,proto3" json:"barriers,omitempty"`
+	RecoveredFloor uint64 `protobuf:"varint,190,opt,name=recovered_floor,json=recoveredFloor,proto3" json:"recovered_floor,omitempty"`
+	// When the shard mended the files of a version before protocol.Safeguards, if this program has seen that.
+	MendedAt int64      `protobuf:"varint,1210,opt,name=mended_at,json=mendedAt,proto3" json:"mended_at,omitempty"`
+	SetBack  *SetBack   `protobuf:"bytes,120,opt,name=set_back,json=setBack,proto3" json:"set_back,omitempty"`
+	Barriers []*Barrier `protobuf:"bytes,121,rep,name=barriers,proto3" json:"barriers,omitempty"`
 	// Only in the first shard, in the order of their last reports.
 	Backups []*Backup `protobuf:"bytes,210,rep,name=backups,proto3" json:"backups,omitempty"`
 	// The version of the cluster that the shard has adopted. Zero is the first.
@@ -481,6 +483,13 @@ func (x *Summary) GetFloor() uint64 {
 func (x *Summary) GetRecoveredFloor() uint64 {
 	if x != nil {
 		return x.RecoveredFloor
+	}
+	return 0
+}
+
+func (x *Summary) GetMendedAt() int64 {
+	if x != nil {
+		return x.MendedAt
 	}
 	return 0
 }
@@ -3629,7 +3638,7 @@ var File_internal_metadata_catalog_records_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\n" +
-	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\x8f\x0f\n" +
+	"'internal/metadata/catalog/records.proto\x12\x0equarry.catalog\x1a\x1finternal/base/entry/entry.proto\"\xad\x0f\n" +
 	"\aSummary\x12\x10\n" +
 	"\x03now\x18\x01 \x01(\x03R\x03now\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\x04R\x03ids\x12\x16\n" +
@@ -3668,7 +3677,8 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x0elatest_refusal\x18\xb0\t \x01(\x03R\rlatestRefusal\x12?\n" +
 	"\x0frepack_switches\x18H \x01(\v2\x16.quarry.entry.ArrivalsR\x0erepackSwitches\x12\x14\n" +
 	"\x05floor\x18\x1f \x01(\x04R\x05floor\x12(\n" +
-	"\x0frecovered_floor\x18\xbe\x01 \x01(\x04R\x0erecoveredFloor\x122\n" +
+	"\x0frecovered_floor\x18\xbe\x01 \x01(\x04R\x0erecoveredFloor\x12\x1c\n" +
+	"\tmended_at\x18\xba\t \x01(\x03R\bmendedAt\x122\n" +
 	"\bset_back\x18x \x01(\v2\x17.quarry.catalog.SetBackR\asetBack\x123\n" +
 	"\bbarriers\x18y \x03(\v2\x17.quarry.catalog.BarrierR\bbarriers\x121\n" +
 	"\abackups\x18\xd2\x01 \x03(\v2\x16.quarry.catalog.BackupR\abackups\x12(\n" +

@@ -57,6 +57,7 @@ func (m *Summary) CloneVT() *Summary {
 	r.LatestRefusal = m.LatestRefusal
 	r.Floor = m.Floor
 	r.RecoveredFloor = m.RecoveredFloor
+	r.MendedAt = m.MendedAt
 	r.SetBack = m.SetBack.CloneVT()
 	r.ClusterVersion = m.ClusterVersion
 	r.TimesKeptFrom = m.TimesKeptFrom
@@ -1247,6 +1248,9 @@ func (this *Summary) EqualVT(that *Summary) bool {
 		return false
 	}
 	if this.LatestRefusal != that.LatestRefusal {
+		return false
+	}
+	if this.MendedAt != that.MendedAt {
 		return false
 	}
 	if this.LateChecksTo != that.LateChecksTo {
@@ -2776,6 +2780,13 @@ func (m *Summary) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4c
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.MendedAt != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MendedAt))
+		i--
+		dAtA[i] = 0x4b
+		i--
+		dAtA[i] = 0xd0
 	}
 	if m.LatestRefusal != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LatestRefusal))
@@ -6079,6 +6090,9 @@ func (m *Summary) SizeVT() (n int) {
 	if m.LatestRefusal != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LatestRefusal))
 	}
+	if m.MendedAt != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MendedAt))
+	}
 	if m.LateChecksTo != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LateChecksTo))
 	}
@@ -8238,6 +8252,25 @@ func (m *Summary) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatestRefusal |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MendedAt", wireType)
+			}
+			m.MendedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MendedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -16387,6 +16420,25 @@ func (m *Summary) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LatestRefusal |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 1210:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MendedAt", wireType)
+			}
+			m.MendedAt = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MendedAt |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
