@@ -13,4 +13,4 @@ A replay applied 4 MiB of each group at once, and kept every file of those decod
 
 **Tests.** `TestALogKeepsToItsShareWhileItsStoreIsNotFlushed`, `TestWhatOpenSnapshotsKeepIsBounded`, `TestTablesBeyondAPoolsBytesLieInFiles`, `TestAReplicaKeepsToItsPartOfItsNodesMemory`, `TestAReplayInLittleMemoryGoesInShortRuns`.
 
-**Cost.** In 1 GiB about 31,000 files stay hot, not 150,000. The same load then ran for three minutes at about 700 MiB. The design's entry has the rates.
+**Cost.** In 1 GiB about 31,000 files stay hot, not 150,000. The same load then ran for three minutes at about 700 MiB. It served a half to a quarter of what nodes without a limit do.
