@@ -31,7 +31,7 @@ var accessRoute = rpc.Route{Name: "node.access"}
 func (c *Client) GiveAccess(mux rpc.Mux) {
 	rpc.Handle(mux, accessRoute, func(context.Context, *AccessRequest) (*roster.Roster, error) {
 		access := c.Roster().Access()
-		access.FormerAccess = c.formerAccess()
+		access.FormerAccess, access.LostAccess = c.formerAccess(), c.lostAccess()
 		return access, nil
 	})
 }
@@ -43,7 +43,8 @@ type accessReport struct {
 	access *roster.Roster
 	// keyIDs is set if the node has a seal with a salt that this one lacks.
 	keyIDs *roster.Roster
-	former *roster.FormerAccess
+	// former has the rosters that the node knows from other timelines.
+	former []*roster.FormerAccess
 }
 
 func (r accessReport) fromGateway() bool  { return r.role == config.Gateway }
@@ -126,8 +127,8 @@ func (s *Server) gatherEvidence(ctx context.Context, named, confirmed []string) 
 			if sealed[i].access == nil {
 				reports[i].keyIDs = openKeyIDs(s.sealSecret, access.SealedKeyIds)
 			}
-			reports[i].former = access.FormerAccess
-			access.SealedAccess, access.SealedKeyIds, access.FormerAccess = nil, nil, nil
+			reports[i].former = formerIn(access, known)
+			access.SealedAccess, access.SealedKeyIds, access.FormerAccess, access.LostAccess = nil, nil, nil, nil
 		}
 	})
 	reports = slices.DeleteFunc(reports, func(r accessReport) bool { return slices.Contains(confirmed, r.name) })

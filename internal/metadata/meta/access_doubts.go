@@ -45,8 +45,12 @@ func (e *evidence) weigh(reports []accessReport, secret string) {
 		if r.keyIDs != nil && !slices.ContainsFunc(e.seals, func(seal *roster.Roster) bool { return supersedes(seal, r.keyIDs) }) {
 			e.doubts = append(e.doubts, doubt{Doubt: &Doubt{Subject: KeysOf + r.name, SaidBy: r.name}, keyIDs: r.keyIDs})
 		}
-		e.weighFormerKeys(r, secret)
-		for _, gone := range slices.Concat(r.access.Removed, r.former.GetRemoved()) {
+		removed := r.access.Removed
+		for _, former := range r.former {
+			e.weighFormerKeys(r.name, former, secret)
+			removed = slices.Concat(removed, former.GetRemoved())
+		}
+		for _, gone := range removed {
 			if !e.staysOut[gone.GetName()] && plainName.MatchString(gone.GetName()) {
 				e.doubts = append(e.doubts, doubt{Doubt: &Doubt{Subject: gone.Name, SaidBy: r.name}, node: recordOf(gone, e.known)})
 			}

@@ -81,6 +81,7 @@ type Client struct {
 	// witnessed is set on a store, and former may be. See access_former.go.
 	witnessed func() *timeline.Point
 	former    atomic.Pointer[roster.FormerAccess]
+	lost      atomic.Pointer[[]*roster.FormerAccess]
 	// informed is closed once the root group has answered.
 	informed     chan struct{}
 	informedOnce sync.Once
@@ -175,6 +176,7 @@ func follows(next, known *roster.Roster) bool {
 // replaceRoster needs c.adopting.
 func (c *Client) replaceRoster(next *roster.Roster) {
 	c.keepFormerAccess(c.Roster(), next)
+	c.keepLostAccess(c.Roster(), next)
 	c.roster.Store(next.CloneVT())
 	c.adopted.Notify()
 }

@@ -31,7 +31,8 @@ func (c *RosterCache) Load() error {
 	kept, err := KeptRoster(c.Dir)
 	if kept != nil {
 		c.Client.former.Store(kept.FormerAccess)
-		kept.FormerAccess = nil
+		c.Client.lost.Store(new(kept.LostAccess))
+		kept.FormerAccess, kept.LostAccess = nil, nil
 	}
 	c.Client.adopt(kept)
 	return err
@@ -66,7 +67,7 @@ func (c *RosterCache) Save(ctx context.Context) error {
 	if c.Lender != nil && !c.Lender.awaitLoan(ctx, current) {
 		return nil // The next call tries again.
 	}
-	encoded := append(rpc.Marshal(current), rpc.Marshal(&roster.Roster{FormerAccess: c.Client.formerAccess()})...) // They decode as one.
+	encoded := append(rpc.Marshal(current), rpc.Marshal(&roster.Roster{FormerAccess: c.Client.formerAccess(), LostAccess: c.Client.lostAccess()})...) // They decode as one.
 	err := disk.Replace(c.Dir, rosterCacheFile, disk.WithChecksum(encoded))
 	if err == nil {
 		c.Client.kept.Store(current)

@@ -53,7 +53,7 @@ func (r *Roster) Recover(floor uint64) *Roster {
 	next := r.CloneVT()
 	next.Revocations, next.Rotations = max(r.Revocations, floor)+1, max(r.Rotations, floor)+1
 	next.Version = max(r.Version, floor) + 1
-	next.DrainsChangedAt = next.Version
+	next.DrainsChangedAt, next.Gaps = next.Version, nil // The operator has been asked about all that was lost.
 	next.RuleSet = cmp.Or(next.RuleSet, &entry.RuleSet{})
 	next.RuleSet.Revision = max(next.RuleSet.Revision, floor) + 1
 	next.noteEdit()

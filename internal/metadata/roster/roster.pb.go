@@ -247,7 +247,11 @@ type Roster struct {
 	// The version of the protocol that all nodes must speak. Zero until the first node has reported.
 	ClusterVersion uint32 `protobuf:"varint,200,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
 	// Only in a store's identity, and in what it tells a recovery.
-	FormerAccess  *FormerAccess `protobuf:"bytes,1190,opt,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`
+	FormerAccess *FormerAccess `protobuf:"bytes,1190,opt,name=former_access,json=formerAccess,proto3" json:"former_access,omitempty"`
+	// The latest gaps in the versions since the last recovery, oldest first. They need protocol.SkippedVersions.
+	Gaps []*Gap `protobuf:"bytes,1260,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	// Only in the identity of a store or a repacker, and in what it tells a recovery: its rosters that had an edit in a gap.
+	LostAccess    []*FormerAccess `protobuf:"bytes,1261,rep,name=lost_access,json=lostAccess,proto3" json:"lost_access,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -478,22 +482,91 @@ func (x *Roster) GetFormerAccess() *FormerAccess {
 	return nil
 }
 
+func (x *Roster) GetGaps() []*Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
+
+func (x *Roster) GetLostAccess() []*FormerAccess {
+	if x != nil {
+		return x.LostAccess
+	}
+	return nil
+}
+
+// Gap is the versions between two, which a new timeline has skipped. A roster with one of those is from a lost part of the log.
+type Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Gap) Reset() {
+	*x = Gap{}
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Gap) ProtoMessage() {}
+
+func (x *Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Gap.ProtoReflect.Descriptor instead.
+func (*Gap) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Gap) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *Gap) GetBefore() uint64 {
+	if x != nil {
+		return x.Before
+	}
+	return 0
+}
+
 // FormerAccess is what a store knew of ended access before it took the roster of a timeline that it has not witnessed.
 type FormerAccess struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The root group's timeline that the store had witnessed then.
 	Timeline uint64 `protobuf:"varint,1,opt,name=timeline,proto3" json:"timeline,omitempty"`
 	// These are as in the Roster.
-	Removed       []*Node `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
-	SealedAccess  []byte  `protobuf:"bytes,3,opt,name=sealed_access,json=sealedAccess,proto3" json:"sealed_access,omitempty"`
-	SealedKeyIds  []byte  `protobuf:"bytes,4,opt,name=sealed_key_ids,json=sealedKeyIds,proto3" json:"sealed_key_ids,omitempty"`
+	Removed      []*Node `protobuf:"bytes,2,rep,name=removed,proto3" json:"removed,omitempty"`
+	SealedAccess []byte  `protobuf:"bytes,3,opt,name=sealed_access,json=sealedAccess,proto3" json:"sealed_access,omitempty"`
+	SealedKeyIds []byte  `protobuf:"bytes,4,opt,name=sealed_key_ids,json=sealedKeyIds,proto3" json:"sealed_key_ids,omitempty"`
+	// Only in lost_access.
+	EditedAt      uint64 `protobuf:"varint,1260,opt,name=edited_at,json=editedAt,proto3" json:"edited_at,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FormerAccess) Reset() {
 	*x = FormerAccess{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +578,7 @@ func (x *FormerAccess) String() string {
 func (*FormerAccess) ProtoMessage() {}
 
 func (x *FormerAccess) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[1]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +591,7 @@ func (x *FormerAccess) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FormerAccess.ProtoReflect.Descriptor instead.
 func (*FormerAccess) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *FormerAccess) GetTimeline() uint64 {
@@ -549,6 +622,13 @@ func (x *FormerAccess) GetSealedKeyIds() []byte {
 	return nil
 }
 
+func (x *FormerAccess) GetEditedAt() uint64 {
+	if x != nil {
+		return x.EditedAt
+	}
+	return 0
+}
+
 // DeleteIntent is the intent to delete a bucket, and the roster's version that first had it.
 type DeleteIntent struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -562,7 +642,7 @@ type DeleteIntent struct {
 
 func (x *DeleteIntent) Reset() {
 	*x = DeleteIntent{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -574,7 +654,7 @@ func (x *DeleteIntent) String() string {
 func (*DeleteIntent) ProtoMessage() {}
 
 func (x *DeleteIntent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[2]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -587,7 +667,7 @@ func (x *DeleteIntent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteIntent.ProtoReflect.Descriptor instead.
 func (*DeleteIntent) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *DeleteIntent) GetBucket() string {
@@ -629,7 +709,7 @@ type Group struct {
 
 func (x *Group) Reset() {
 	*x = Group{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -641,7 +721,7 @@ func (x *Group) String() string {
 func (*Group) ProtoMessage() {}
 
 func (x *Group) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[3]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -654,7 +734,7 @@ func (x *Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Group.ProtoReflect.Descriptor instead.
 func (*Group) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Group) GetReplicas() []uint64 {
@@ -705,7 +785,7 @@ type Rebalance struct {
 
 func (x *Rebalance) Reset() {
 	*x = Rebalance{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -717,7 +797,7 @@ func (x *Rebalance) String() string {
 func (*Rebalance) ProtoMessage() {}
 
 func (x *Rebalance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[4]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -730,7 +810,7 @@ func (x *Rebalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rebalance.ProtoReflect.Descriptor instead.
 func (*Rebalance) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Rebalance) GetRound() uint64 {
@@ -760,7 +840,7 @@ type Imbalance struct {
 
 func (x *Imbalance) Reset() {
 	*x = Imbalance{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +852,7 @@ func (x *Imbalance) String() string {
 func (*Imbalance) ProtoMessage() {}
 
 func (x *Imbalance) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[5]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +865,7 @@ func (x *Imbalance) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Imbalance.ProtoReflect.Descriptor instead.
 func (*Imbalance) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Imbalance) GetStore() string {
@@ -854,7 +934,7 @@ type Node struct {
 
 func (x *Node) Reset() {
 	*x = Node{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -866,7 +946,7 @@ func (x *Node) String() string {
 func (*Node) ProtoMessage() {}
 
 func (x *Node) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[6]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -879,7 +959,7 @@ func (x *Node) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Node.ProtoReflect.Descriptor instead.
 func (*Node) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Node) GetId() uint64 {
@@ -1058,7 +1138,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1070,7 +1150,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[7]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1083,7 +1163,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Key) GetId() string {
@@ -1156,7 +1236,7 @@ type AddKey struct {
 
 func (x *AddKey) Reset() {
 	*x = AddKey{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1248,7 @@ func (x *AddKey) String() string {
 func (*AddKey) ProtoMessage() {}
 
 func (x *AddKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[8]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1261,7 @@ func (x *AddKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddKey.ProtoReflect.Descriptor instead.
 func (*AddKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *AddKey) GetKey() *Key {
@@ -1220,7 +1300,7 @@ type ClusterKey struct {
 
 func (x *ClusterKey) Reset() {
 	*x = ClusterKey{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1312,7 @@ func (x *ClusterKey) String() string {
 func (*ClusterKey) ProtoMessage() {}
 
 func (x *ClusterKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[9]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1325,7 @@ func (x *ClusterKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClusterKey.ProtoReflect.Descriptor instead.
 func (*ClusterKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ClusterKey) GetName() string {
@@ -1290,7 +1370,7 @@ type SetClusterKey struct {
 
 func (x *SetClusterKey) Reset() {
 	*x = SetClusterKey{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1382,7 @@ func (x *SetClusterKey) String() string {
 func (*SetClusterKey) ProtoMessage() {}
 
 func (x *SetClusterKey) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[10]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1395,7 @@ func (x *SetClusterKey) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetClusterKey.ProtoReflect.Descriptor instead.
 func (*SetClusterKey) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SetClusterKey) GetKey() *ClusterKey {
@@ -1416,7 +1496,7 @@ type Command struct {
 
 func (x *Command) Reset() {
 	*x = Command{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1428,7 +1508,7 @@ func (x *Command) String() string {
 func (*Command) ProtoMessage() {}
 
 func (x *Command) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[11]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1441,7 +1521,7 @@ func (x *Command) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Command.ProtoReflect.Descriptor instead.
 func (*Command) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Command) GetKind() isCommand_Kind {
@@ -2038,7 +2118,7 @@ type SetZones struct {
 
 func (x *SetZones) Reset() {
 	*x = SetZones{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2050,7 +2130,7 @@ func (x *SetZones) String() string {
 func (*SetZones) ProtoMessage() {}
 
 func (x *SetZones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[12]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2063,7 +2143,7 @@ func (x *SetZones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZones.ProtoReflect.Descriptor instead.
 func (*SetZones) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *SetZones) GetRacks() []*SetZones_Rack {
@@ -2087,7 +2167,7 @@ type CellPlan struct {
 
 func (x *CellPlan) Reset() {
 	*x = CellPlan{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2179,7 @@ func (x *CellPlan) String() string {
 func (*CellPlan) ProtoMessage() {}
 
 func (x *CellPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[13]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2192,7 @@ func (x *CellPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellPlan.ProtoReflect.Descriptor instead.
 func (*CellPlan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellPlan) GetRound() uint64 {
@@ -2146,7 +2226,7 @@ type Cell struct {
 
 func (x *Cell) Reset() {
 	*x = Cell{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2158,7 +2238,7 @@ func (x *Cell) String() string {
 func (*Cell) ProtoMessage() {}
 
 func (x *Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[14]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2171,7 +2251,7 @@ func (x *Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cell.ProtoReflect.Descriptor instead.
 func (*Cell) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cell) GetNodes() []uint64 {
@@ -2193,7 +2273,7 @@ type PanelPlan struct {
 
 func (x *PanelPlan) Reset() {
 	*x = PanelPlan{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2205,7 +2285,7 @@ func (x *PanelPlan) String() string {
 func (*PanelPlan) ProtoMessage() {}
 
 func (x *PanelPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[15]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2218,7 +2298,7 @@ func (x *PanelPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PanelPlan.ProtoReflect.Descriptor instead.
 func (*PanelPlan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PanelPlan) GetCell() uint32 {
@@ -2247,7 +2327,7 @@ type ExcuseWitnesses struct {
 
 func (x *ExcuseWitnesses) Reset() {
 	*x = ExcuseWitnesses{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2259,7 +2339,7 @@ func (x *ExcuseWitnesses) String() string {
 func (*ExcuseWitnesses) ProtoMessage() {}
 
 func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[16]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2272,7 +2352,7 @@ func (x *ExcuseWitnesses) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExcuseWitnesses.ProtoReflect.Descriptor instead.
 func (*ExcuseWitnesses) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ExcuseWitnesses) GetStores() []string {
@@ -2309,7 +2389,7 @@ type LostRosters struct {
 
 func (x *LostRosters) Reset() {
 	*x = LostRosters{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2401,7 @@ func (x *LostRosters) String() string {
 func (*LostRosters) ProtoMessage() {}
 
 func (x *LostRosters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[17]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2414,7 @@ func (x *LostRosters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LostRosters.ProtoReflect.Descriptor instead.
 func (*LostRosters) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *LostRosters) GetRosters() []*Roster {
@@ -2365,7 +2445,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2377,7 +2457,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[18]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2390,7 +2470,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Receipt) GetKey() []byte {
@@ -2435,7 +2515,7 @@ type PutBucket struct {
 
 func (x *PutBucket) Reset() {
 	*x = PutBucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2527,7 @@ func (x *PutBucket) String() string {
 func (*PutBucket) ProtoMessage() {}
 
 func (x *PutBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[19]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2540,7 @@ func (x *PutBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucket.ProtoReflect.Descriptor instead.
 func (*PutBucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutBucket) GetBucket() string {
@@ -2523,7 +2603,7 @@ type Remove struct {
 
 func (x *Remove) Reset() {
 	*x = Remove{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2535,7 +2615,7 @@ func (x *Remove) String() string {
 func (*Remove) ProtoMessage() {}
 
 func (x *Remove) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[20]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2548,7 +2628,7 @@ func (x *Remove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remove.ProtoReflect.Descriptor instead.
 func (*Remove) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Remove) GetName() string {
@@ -2574,7 +2654,7 @@ type Moves struct {
 
 func (x *Moves) Reset() {
 	*x = Moves{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2586,7 +2666,7 @@ func (x *Moves) String() string {
 func (*Moves) ProtoMessage() {}
 
 func (x *Moves) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[21]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2599,7 +2679,7 @@ func (x *Moves) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Moves.ProtoReflect.Descriptor instead.
 func (*Moves) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Moves) GetMoves() []*Move {
@@ -2622,7 +2702,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2634,7 +2714,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[22]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2647,7 +2727,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Move) GetGroup() uint32 {
@@ -2685,7 +2765,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2697,7 +2777,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[23]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2710,7 +2790,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Progress) GetGroup() uint32 {
@@ -2751,7 +2831,7 @@ type Charges struct {
 
 func (x *Charges) Reset() {
 	*x = Charges{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2763,7 +2843,7 @@ func (x *Charges) String() string {
 func (*Charges) ProtoMessage() {}
 
 func (x *Charges) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[24]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2776,7 +2856,7 @@ func (x *Charges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges.ProtoReflect.Descriptor instead.
 func (*Charges) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Charges) GetShards() []*Charges_Shard {
@@ -2797,7 +2877,7 @@ type Basis struct {
 
 func (x *Basis) Reset() {
 	*x = Basis{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +2889,7 @@ func (x *Basis) String() string {
 func (*Basis) ProtoMessage() {}
 
 func (x *Basis) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[25]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +2902,7 @@ func (x *Basis) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Basis.ProtoReflect.Descriptor instead.
 func (*Basis) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Basis) GetDrainsChangedAt() uint64 {
@@ -2849,7 +2929,7 @@ type SetZones_Rack struct {
 
 func (x *SetZones_Rack) Reset() {
 	*x = SetZones_Rack{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2861,7 +2941,7 @@ func (x *SetZones_Rack) String() string {
 func (*SetZones_Rack) ProtoMessage() {}
 
 func (x *SetZones_Rack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[26]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2874,7 +2954,7 @@ func (x *SetZones_Rack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetZones_Rack.ProtoReflect.Descriptor instead.
 func (*SetZones_Rack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{12, 0}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *SetZones_Rack) GetRack() string {
@@ -2901,7 +2981,7 @@ type Charges_Bucket struct {
 
 func (x *Charges_Bucket) Reset() {
 	*x = Charges_Bucket{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2913,7 +2993,7 @@ func (x *Charges_Bucket) String() string {
 func (*Charges_Bucket) ProtoMessage() {}
 
 func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[27]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2926,7 +3006,7 @@ func (x *Charges_Bucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges_Bucket.ProtoReflect.Descriptor instead.
 func (*Charges_Bucket) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{24, 0}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *Charges_Bucket) GetName() string {
@@ -2954,7 +3034,7 @@ type Charges_Shard struct {
 
 func (x *Charges_Shard) Reset() {
 	*x = Charges_Shard{}
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[28]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2966,7 +3046,7 @@ func (x *Charges_Shard) String() string {
 func (*Charges_Shard) ProtoMessage() {}
 
 func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_roster_roster_proto_msgTypes[28]
+	mi := &file_internal_metadata_roster_roster_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2979,7 +3059,7 @@ func (x *Charges_Shard) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Charges_Shard.ProtoReflect.Descriptor instead.
 func (*Charges_Shard) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{24, 1}
+	return file_internal_metadata_roster_roster_proto_rawDescGZIP(), []int{25, 1}
 }
 
 func (x *Charges_Shard) GetNumber() uint32 {
@@ -3000,7 +3080,8 @@ var File_internal_metadata_roster_roster_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\n" +
-	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\xa4\t\n" +
+	"%internal/metadata/roster/roster.proto\x12\rquarry.roster\x1a\x1finternal/base/entry/entry.proto\"\x8c\n" +
+	"\n" +
 	"\x06Roster\x12\x1e\n" +
 	"\n" +
 	"slid_rules\x18\x8a\n" +
@@ -3035,12 +3116,19 @@ const file_internal_metadata_roster_roster_proto_rawDesc = "" +
 	"\rsealed_access\x18[ \x01(\fR\fsealedAccess\x12$\n" +
 	"\x0esealed_key_ids\x18\\ \x01(\fR\fsealedKeyIds\x12(\n" +
 	"\x0fcluster_version\x18\xc8\x01 \x01(\rR\x0eclusterVersion\x12A\n" +
-	"\rformer_access\x18\xa6\t \x01(\v2\x1b.quarry.roster.FormerAccessR\fformerAccess\"\xa4\x01\n" +
+	"\rformer_access\x18\xa6\t \x01(\v2\x1b.quarry.roster.FormerAccessR\fformerAccess\x12'\n" +
+	"\x04gaps\x18\xec\t \x03(\v2\x12.quarry.roster.GapR\x04gaps\x12=\n" +
+	"\vlost_access\x18\xed\t \x03(\v2\x1b.quarry.roster.FormerAccessR\n" +
+	"lostAccess\"3\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x16\n" +
+	"\x06before\x18\x02 \x01(\x04R\x06before\"\xc2\x01\n" +
 	"\fFormerAccess\x12\x1a\n" +
 	"\btimeline\x18\x01 \x01(\x04R\btimeline\x12-\n" +
 	"\aremoved\x18\x02 \x03(\v2\x13.quarry.roster.NodeR\aremoved\x12#\n" +
 	"\rsealed_access\x18\x03 \x01(\fR\fsealedAccess\x12$\n" +
-	"\x0esealed_key_ids\x18\x04 \x01(\fR\fsealedKeyIds\"a\n" +
+	"\x0esealed_key_ids\x18\x04 \x01(\fR\fsealedKeyIds\x12\x1c\n" +
+	"\tedited_at\x18\xec\t \x01(\x04R\beditedAt\"a\n" +
 	"\fDeleteIntent\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\tR\x06bucket\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1f\n" +
@@ -3288,96 +3376,99 @@ func file_internal_metadata_roster_roster_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_roster_roster_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_metadata_roster_roster_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_metadata_roster_roster_proto_goTypes = []any{
 	(Disk)(0),                    // 0: quarry.roster.Disk
 	(Right)(0),                   // 1: quarry.roster.Right
 	(Expected)(0),                // 2: quarry.roster.Expected
 	(*Roster)(nil),               // 3: quarry.roster.Roster
-	(*FormerAccess)(nil),         // 4: quarry.roster.FormerAccess
-	(*DeleteIntent)(nil),         // 5: quarry.roster.DeleteIntent
-	(*Group)(nil),                // 6: quarry.roster.Group
-	(*Rebalance)(nil),            // 7: quarry.roster.Rebalance
-	(*Imbalance)(nil),            // 8: quarry.roster.Imbalance
-	(*Node)(nil),                 // 9: quarry.roster.Node
-	(*Key)(nil),                  // 10: quarry.roster.Key
-	(*AddKey)(nil),               // 11: quarry.roster.AddKey
-	(*ClusterKey)(nil),           // 12: quarry.roster.ClusterKey
-	(*SetClusterKey)(nil),        // 13: quarry.roster.SetClusterKey
-	(*Command)(nil),              // 14: quarry.roster.Command
-	(*SetZones)(nil),             // 15: quarry.roster.SetZones
-	(*CellPlan)(nil),             // 16: quarry.roster.CellPlan
-	(*Cell)(nil),                 // 17: quarry.roster.Cell
-	(*PanelPlan)(nil),            // 18: quarry.roster.PanelPlan
-	(*ExcuseWitnesses)(nil),      // 19: quarry.roster.ExcuseWitnesses
-	(*LostRosters)(nil),          // 20: quarry.roster.LostRosters
-	(*Receipt)(nil),              // 21: quarry.roster.Receipt
-	(*PutBucket)(nil),            // 22: quarry.roster.PutBucket
-	(*Remove)(nil),               // 23: quarry.roster.Remove
-	(*Moves)(nil),                // 24: quarry.roster.Moves
-	(*Move)(nil),                 // 25: quarry.roster.Move
-	(*Progress)(nil),             // 26: quarry.roster.Progress
-	(*Charges)(nil),              // 27: quarry.roster.Charges
-	(*Basis)(nil),                // 28: quarry.roster.Basis
-	(*SetZones_Rack)(nil),        // 29: quarry.roster.SetZones.Rack
-	(*Charges_Bucket)(nil),       // 30: quarry.roster.Charges.Bucket
-	(*Charges_Shard)(nil),        // 31: quarry.roster.Charges.Shard
-	(*entry.RuleSet)(nil),        // 32: quarry.entry.RuleSet
-	(*entry.BucketSettings)(nil), // 33: quarry.entry.BucketSettings
+	(*Gap)(nil),                  // 4: quarry.roster.Gap
+	(*FormerAccess)(nil),         // 5: quarry.roster.FormerAccess
+	(*DeleteIntent)(nil),         // 6: quarry.roster.DeleteIntent
+	(*Group)(nil),                // 7: quarry.roster.Group
+	(*Rebalance)(nil),            // 8: quarry.roster.Rebalance
+	(*Imbalance)(nil),            // 9: quarry.roster.Imbalance
+	(*Node)(nil),                 // 10: quarry.roster.Node
+	(*Key)(nil),                  // 11: quarry.roster.Key
+	(*AddKey)(nil),               // 12: quarry.roster.AddKey
+	(*ClusterKey)(nil),           // 13: quarry.roster.ClusterKey
+	(*SetClusterKey)(nil),        // 14: quarry.roster.SetClusterKey
+	(*Command)(nil),              // 15: quarry.roster.Command
+	(*SetZones)(nil),             // 16: quarry.roster.SetZones
+	(*CellPlan)(nil),             // 17: quarry.roster.CellPlan
+	(*Cell)(nil),                 // 18: quarry.roster.Cell
+	(*PanelPlan)(nil),            // 19: quarry.roster.PanelPlan
+	(*ExcuseWitnesses)(nil),      // 20: quarry.roster.ExcuseWitnesses
+	(*LostRosters)(nil),          // 21: quarry.roster.LostRosters
+	(*Receipt)(nil),              // 22: quarry.roster.Receipt
+	(*PutBucket)(nil),            // 23: quarry.roster.PutBucket
+	(*Remove)(nil),               // 24: quarry.roster.Remove
+	(*Moves)(nil),                // 25: quarry.roster.Moves
+	(*Move)(nil),                 // 26: quarry.roster.Move
+	(*Progress)(nil),             // 27: quarry.roster.Progress
+	(*Charges)(nil),              // 28: quarry.roster.Charges
+	(*Basis)(nil),                // 29: quarry.roster.Basis
+	(*SetZones_Rack)(nil),        // 30: quarry.roster.SetZones.Rack
+	(*Charges_Bucket)(nil),       // 31: quarry.roster.Charges.Bucket
+	(*Charges_Shard)(nil),        // 32: quarry.roster.Charges.Shard
+	(*entry.RuleSet)(nil),        // 33: quarry.entry.RuleSet
+	(*entry.BucketSettings)(nil), // 34: quarry.entry.BucketSettings
 }
 var file_internal_metadata_roster_roster_proto_depIdxs = []int32{
-	9,  // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
-	6,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
-	9,  // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
-	7,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
-	10, // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
-	5,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
-	32, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
-	12, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
-	16, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
-	18, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
-	5,  // 10: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
-	4,  // 11: quarry.roster.Roster.former_access:type_name -> quarry.roster.FormerAccess
-	9,  // 12: quarry.roster.FormerAccess.removed:type_name -> quarry.roster.Node
-	8,  // 13: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
-	0,  // 14: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
-	1,  // 15: quarry.roster.Key.right:type_name -> quarry.roster.Right
-	10, // 16: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
-	12, // 17: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
-	9,  // 18: quarry.roster.Command.node:type_name -> quarry.roster.Node
-	22, // 19: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
-	5,  // 20: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
-	5,  // 21: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
-	27, // 22: quarry.roster.Command.note_charges:type_name -> quarry.roster.Charges
-	23, // 23: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
-	24, // 24: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
-	7,  // 25: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
-	26, // 26: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
-	11, // 27: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
-	13, // 28: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
-	20, // 29: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
-	19, // 30: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
-	18, // 31: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
-	16, // 32: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
-	9,  // 33: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
-	15, // 34: quarry.roster.Command.set_zones:type_name -> quarry.roster.SetZones
-	28, // 35: quarry.roster.Command.basis:type_name -> quarry.roster.Basis
-	21, // 36: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
-	29, // 37: quarry.roster.SetZones.racks:type_name -> quarry.roster.SetZones.Rack
-	17, // 38: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
-	3,  // 39: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
-	3,  // 40: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
-	2,  // 41: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
-	32, // 42: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
-	33, // 43: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
-	25, // 44: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
-	31, // 45: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
-	30, // 46: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	10, // 0: quarry.roster.Roster.nodes:type_name -> quarry.roster.Node
+	7,  // 1: quarry.roster.Roster.groups:type_name -> quarry.roster.Group
+	10, // 2: quarry.roster.Roster.removed:type_name -> quarry.roster.Node
+	8,  // 3: quarry.roster.Roster.rebalance:type_name -> quarry.roster.Rebalance
+	11, // 4: quarry.roster.Roster.keys:type_name -> quarry.roster.Key
+	6,  // 5: quarry.roster.Roster.delete_intents:type_name -> quarry.roster.DeleteIntent
+	33, // 6: quarry.roster.Roster.rule_set:type_name -> quarry.entry.RuleSet
+	13, // 7: quarry.roster.Roster.cluster_keys:type_name -> quarry.roster.ClusterKey
+	17, // 8: quarry.roster.Roster.cell_plan:type_name -> quarry.roster.CellPlan
+	19, // 9: quarry.roster.Roster.panels:type_name -> quarry.roster.PanelPlan
+	6,  // 10: quarry.roster.Roster.leftovers:type_name -> quarry.roster.DeleteIntent
+	5,  // 11: quarry.roster.Roster.former_access:type_name -> quarry.roster.FormerAccess
+	4,  // 12: quarry.roster.Roster.gaps:type_name -> quarry.roster.Gap
+	5,  // 13: quarry.roster.Roster.lost_access:type_name -> quarry.roster.FormerAccess
+	10, // 14: quarry.roster.FormerAccess.removed:type_name -> quarry.roster.Node
+	9,  // 15: quarry.roster.Rebalance.imbalances:type_name -> quarry.roster.Imbalance
+	0,  // 16: quarry.roster.Node.disk:type_name -> quarry.roster.Disk
+	1,  // 17: quarry.roster.Key.right:type_name -> quarry.roster.Right
+	11, // 18: quarry.roster.AddKey.key:type_name -> quarry.roster.Key
+	13, // 19: quarry.roster.SetClusterKey.key:type_name -> quarry.roster.ClusterKey
+	10, // 20: quarry.roster.Command.node:type_name -> quarry.roster.Node
+	23, // 21: quarry.roster.Command.put_bucket:type_name -> quarry.roster.PutBucket
+	6,  // 22: quarry.roster.Command.delete_bucket:type_name -> quarry.roster.DeleteIntent
+	6,  // 23: quarry.roster.Command.forget_leftovers:type_name -> quarry.roster.DeleteIntent
+	28, // 24: quarry.roster.Command.note_charges:type_name -> quarry.roster.Charges
+	24, // 25: quarry.roster.Command.remove:type_name -> quarry.roster.Remove
+	25, // 26: quarry.roster.Command.moves:type_name -> quarry.roster.Moves
+	8,  // 27: quarry.roster.Command.rebalance:type_name -> quarry.roster.Rebalance
+	27, // 28: quarry.roster.Command.progress:type_name -> quarry.roster.Progress
+	12, // 29: quarry.roster.Command.add_key:type_name -> quarry.roster.AddKey
+	14, // 30: quarry.roster.Command.set_cluster_key:type_name -> quarry.roster.SetClusterKey
+	21, // 31: quarry.roster.Command.keep_out:type_name -> quarry.roster.LostRosters
+	20, // 32: quarry.roster.Command.excuse_witnesses:type_name -> quarry.roster.ExcuseWitnesses
+	19, // 33: quarry.roster.Command.plan_panel:type_name -> quarry.roster.PanelPlan
+	17, // 34: quarry.roster.Command.plan_cells:type_name -> quarry.roster.CellPlan
+	10, // 35: quarry.roster.Command.revoke_identity:type_name -> quarry.roster.Node
+	16, // 36: quarry.roster.Command.set_zones:type_name -> quarry.roster.SetZones
+	29, // 37: quarry.roster.Command.basis:type_name -> quarry.roster.Basis
+	22, // 38: quarry.roster.Command.receipt:type_name -> quarry.roster.Receipt
+	30, // 39: quarry.roster.SetZones.racks:type_name -> quarry.roster.SetZones.Rack
+	18, // 40: quarry.roster.CellPlan.cells:type_name -> quarry.roster.Cell
+	3,  // 41: quarry.roster.LostRosters.rosters:type_name -> quarry.roster.Roster
+	3,  // 42: quarry.roster.LostRosters.without_keys:type_name -> quarry.roster.Roster
+	2,  // 43: quarry.roster.PutBucket.expected:type_name -> quarry.roster.Expected
+	33, // 44: quarry.roster.PutBucket.rules:type_name -> quarry.entry.RuleSet
+	34, // 45: quarry.roster.PutBucket.settings:type_name -> quarry.entry.BucketSettings
+	26, // 46: quarry.roster.Moves.moves:type_name -> quarry.roster.Move
+	32, // 47: quarry.roster.Charges.shards:type_name -> quarry.roster.Charges.Shard
+	31, // 48: quarry.roster.Charges.Shard.buckets:type_name -> quarry.roster.Charges.Bucket
+	49, // [49:49] is the sub-list for method output_type
+	49, // [49:49] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_roster_roster_proto_init() }
@@ -3385,7 +3476,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 	if File_internal_metadata_roster_roster_proto != nil {
 		return
 	}
-	file_internal_metadata_roster_roster_proto_msgTypes[11].OneofWrappers = []any{
+	file_internal_metadata_roster_roster_proto_msgTypes[12].OneofWrappers = []any{
 		(*Command_Node)(nil),
 		(*Command_PutBucket)(nil),
 		(*Command_BeginDeleteBucket)(nil),
@@ -3420,7 +3511,7 @@ func file_internal_metadata_roster_roster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_roster_roster_proto_rawDesc), len(file_internal_metadata_roster_roster_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   29,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
