@@ -16,4 +16,4 @@ There were two causes, and neither was in `lostroster.go`:
 After an ordinary restart or a recovery, a leader soon brings the store into the new timeline, which ends the former access. A store that objects stays where it is, and so keeps it, through restarts too.
 A former seal is never believed by itself, as a store that lies could hand back any old one, and end all keys made since.
 
-This does not help a store that took a revocation's roster but had not yet been told of that entry, if it then enters the new timeline. Nor does a running gateway keep anything: it follows an unnoticed rollback.
+A store that took a revocation's roster but had not been told of that entry needs [the skipped versions](bugs/recovery-forgets-a-roster-that-was-never-witnessed.md) too. A running gateway keeps nothing: it follows an unnoticed rollback.
