@@ -30,7 +30,7 @@ func openDisk(space *Space) (*disk, error) {
 		return nil, err
 	}
 	d := &disk{folder: folder, options: &pebble.Options{
-		FS: unsynced{vfs.Default}, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: cacheBytes, MemTableSize: 256 << 10,
+		FS: unsynced{&encrypted{FS: vfs.Default}}, DisableWAL: true, FormatMajorVersion: pebble.FormatValueSeparation, CacheSize: cacheBytes, MemTableSize: 256 << 10,
 		L0CompactionThreshold: 8, LBaseMaxBytes: 256 << 20, MaxOpenFiles: 256, Logger: logger{space},
 		EventListener: &pebble.EventListener{
 			BackgroundError: func(err error) { space.note(err) },

@@ -1,5 +1,5 @@
 // Package scratch holds what a program knows about more files than fit into its memory. Small amounts
-// stay in memory, and never touch a disk. The rest goes to the temporary folder, and ends with the program.
+// stay in memory, and never touch a disk. The rest goes to the temporary folder, encrypted, and ends with the program.
 package scratch
 
 import (
@@ -16,7 +16,13 @@ import (
 // ErrFailed is in each error of the temporary folder.
 var ErrFailed = errors.New("the temporary folder failed; $TMPDIR can name another, on a disk with room")
 
-func failure(cause error) error { return fmt.Errorf("%w: %s", ErrFailed, cause.Error()) }
+// failure hides its cause, which could pass for damage to a backup, unless the disk is full: a backup may share that disk, and have a reserve on it.
+func failure(cause error) error {
+	if errors.Is(cause, syscall.ENOSPC) || errors.Is(cause, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFailed, cause)
+	}
+	return fmt.Errorf("%w: %s", ErrFailed, cause.Error())
+}
 
 // Space has the tables of one task, and remembers the first failure of any. After that they may give wrong
 // answers, so a caller asks [Space.Err] before it acts on what it has read. It is safe for concurrent use.

@@ -2,12 +2,11 @@ package scratch
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"os"
 )
 
-// Spool collects bytes, in memory up to a limit and then in a file without a name.
+// Spool collects bytes, in memory up to a limit and then in a file without a name. It does not encrypt them.
 type Spool struct {
 	limit  int
 	memory []byte
@@ -27,8 +26,10 @@ func (s *Spool) Write(more []byte) (_ int, err error) {
 		if s.file, err = os.CreateTemp("", "quarry-spool-*"); err != nil {
 			return 0, failure(err)
 		}
-		_, err = s.file.Write(s.memory)
-		err, s.memory = errors.Join(err, os.Remove(s.file.Name())), nil
+		if err = os.Remove(s.file.Name()); err == nil {
+			_, err = s.file.Write(s.memory)
+		}
+		s.memory = nil
 	}
 	if err == nil {
 		_, err = s.file.Write(more)
@@ -55,6 +56,12 @@ func (s *Spool) Close() {
 	if s.file != nil {
 		_ = s.file.Close() // Nobody needs its bytes.
 	}
+}
+
+// Reset forgets all that was written.
+func (s *Spool) Reset() {
+	s.Close()
+	*s = Spool{limit: s.limit}
 }
 
 // spooled tells a failure of the temporary folder from damage to the bytes' source.
