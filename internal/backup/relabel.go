@@ -82,7 +82,7 @@ func (r *round) describeUnread(ctx context.Context) (unread []*client.Exported, 
 		wanted = append(wanted, w)
 	}
 	for some := range slices.Chunk(wanted, client.MaxExported) {
-		err := r.Client.Export(ctx, some, func(now *client.Exported, _ io.Reader) error {
+		err := r.Client.ExportAll(ctx, some, func(now *client.Exported, _ io.Reader) error {
 			if now.Refusal != nil && !errors.Is(now.Refusal, client.ErrNotFound) && !errors.Is(now.Refusal, client.ErrDataLost) {
 				return now.Refusal
 			}

@@ -17,7 +17,7 @@ func (s *Source) findHoles(ctx context.Context, file *original) error {
 	if !s.exports() || file.err != nil || !mayHaveHoles(file) {
 		return nil
 	}
-	err := s.client.Export(ctx, []client.Wanted{{Name: file.listed[0]}}, func(now *client.Exported, _ io.Reader) error {
+	err := s.client.ExportAll(ctx, []client.Wanted{{Name: file.listed[0]}}, func(now *client.Exported, _ io.Reader) error {
 		if now.Refusal != nil || strconv.FormatUint(now.FileID, 10) != file.id || strconv.FormatUint(now.RewriteVersion, 10) != file.version {
 			return errHasHoles
 		}

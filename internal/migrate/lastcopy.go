@@ -39,11 +39,11 @@ func (c *copier) checkDisplaced(ctx context.Context, by *original, found *client
 // readThrough succeeds if a file can be read whole, or has gone.
 func (s *Source) readThrough(ctx context.Context, id uint64) error {
 	if s.exports() {
-		return s.client.Export(ctx, []client.Wanted{{Content: client.Content{FileID: id}}}, func(file *client.Exported, _ io.Reader) error {
+		return s.client.ExportAll(ctx, []client.Wanted{{Content: client.Content{FileID: id}}}, func(file *client.Exported, _ io.Reader) error {
 			if file.Refusal != nil && !errors.Is(file.Refusal, client.ErrNotFound) {
 				return file.Refusal
 			}
-			return nil // Export reads what is left.
+			return nil // ExportAll reads what is left.
 		})
 	}
 	name, err := s.whereabouts.nameOf(ctx, s, id)

@@ -175,7 +175,7 @@ func (s *Source) locate(ctx context.Context, ids []uint64) (map[uint64][]string,
 		for i, id := range some {
 			wanted[i].FileID, wanted[i].SkipBytes = id, true
 		}
-		err := s.client.Export(ctx, wanted, func(file *client.Exported, _ io.Reader) error {
+		err := s.client.ExportAll(ctx, wanted, func(file *client.Exported, _ io.Reader) error {
 			if file.Refusal != nil && !errors.Is(file.Refusal, client.ErrNotFound) {
 				return file.Refusal
 			} else if names := file.AllNames(); len(names) > 0 {

@@ -181,7 +181,7 @@ func describeAll(ctx context.Context, c *client.Client, names []string, like cli
 		for i, name := range some {
 			wanted[i] = client.Wanted{Name: name, SkipBytes: true, AllTimes: like.AllTimes}
 		}
-		err := c.Export(ctx, wanted, func(file *client.Exported, _ io.Reader) error {
+		err := c.ExportAll(ctx, wanted, func(file *client.Exported, _ io.Reader) error {
 			all = append(all, file)
 			return nil
 		})

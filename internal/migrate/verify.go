@@ -43,7 +43,7 @@ func (c *copier) verify(ctx context.Context, a *attempt) error {
 			sourceSum, sourceErr = c.from.sum(ctx, a.original)
 		}
 	}()
-	err := c.to.Export(ctx, []client.Wanted{wanted}, func(file *client.Exported, content io.Reader) (err error) {
+	err := c.to.ExportAll(ctx, []client.Wanted{wanted}, func(file *client.Exported, content io.Reader) (err error) {
 		if copied = *file; !wanted.SkipBytes {
 			copySum, err = sum(copying.Bytes{Reader: content, Holes: file.Holes}, file.Size)
 		}

@@ -87,7 +87,7 @@ func (c *cluster) judgeLink(ctx context.Context, file *File, name string, found 
 
 // compareExported skips the holes, and fails at once if some bytes are out of reach.
 func (c *cluster) compareExported(ctx context.Context, file *File, name string, judged client.Content) (equal bool, _ error) {
-	err := c.client.Export(ctx, []client.Wanted{{Name: name}}, func(found *client.Exported, bytes io.Reader) (err error) {
+	err := c.client.ExportAll(ctx, []client.Wanted{{Name: name}}, func(found *client.Exported, bytes io.Reader) (err error) {
 		if isFree(found) || isFile(found) && found.Content != judged {
 			return client.ErrChanged
 		} else if found.Refusal != nil {
