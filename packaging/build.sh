@@ -28,7 +28,7 @@ for architecture; do
 	for role in meta store gateway repacker; do
 		install -D -m 644 packaging/quarry.service "$root/usr/lib/systemd/system/quarry-$role@.service"
 	done
-	install -m 644 packaging/quarry-backup.service "$root/usr/lib/systemd/system"
+	install -m 644 packaging/quarry-backup* "$root/usr/lib/systemd/system"
 	"$work/quarry" completion bash >"$work/completion"
 	install -D -m 644 "$work/completion" "$root/usr/share/bash-completion/completions/quarry"
 	install -D scripts/demo.sh "$root/usr/share/doc/quarry/demo.sh"
