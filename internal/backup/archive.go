@@ -3,13 +3,13 @@
 //
 //	archive.go   opens a backup, and seals and unseals its bytes
 //	index.go     the lines of an index, and its two copies; read_index.go reads them
-//	history.go   which indexes there are, and how they follow each other
+//	history.go   which indexes there are, and how they follow each other; dates.go says when the points were finished
 //	state.go     the files that a chain of indexes adds up to, with names.go; spill.go keeps them out of the memory
 //	round.go     brings a backup up to date, through resume.go, changes.go, fetch.go, packer.go and chain.go
 //	point.go     the files of one point, with blocks.go and gather.go for their bytes
 //	verify.go, prune.go, reserve.go
 //
-// No object is ever changed, and nobody takes a lock: see prune.go for why that is safe.
+// Nobody takes a lock: see prune.go for why that is safe. No object is ever changed, except that two prunes may each write the same base.
 package backup
 
 import (
@@ -24,6 +24,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -40,9 +41,10 @@ const Format = 1
 const (
 	LabelName     = "quarry-backup.json"
 	packFolder    = "packs"
-	indexFolder   = "index"
+	indexFolder   = store.IndexFolder
 	prunedFolder  = "pruned"
 	summaryFolder = "summaries"
+	dateFolder    = "dates"
 )
 
 var (
@@ -106,14 +108,16 @@ type Archive struct {
 
 	store store.Store
 	key   *Key
-	now   func() time.Time
+	// hostTime plus skew is the time. See dates.go.
+	hostTime func() time.Time
+	skew     atomic.Int64
 	// tableBytes is less than the constant only in tests.
 	tableBytes int
 }
 
 // Open opens a backup that exists. The key is nil unless it is encrypted.
 func Open(ctx context.Context, s store.Store, key *Key) (*Archive, error) {
-	a := &Archive{store: occupied{s}, key: key, now: time.Now, tableBytes: tableBytes}
+	a := &Archive{store: occupied{s}, key: key, hostTime: time.Now, tableBytes: tableBytes}
 	text, err := s.Get(ctx, LabelName, 0, store.Whole)
 	if err != nil && !isDamage(err) {
 		return nil, err
@@ -147,7 +151,7 @@ func OpenOrCreate(ctx context.Context, s store.Store, key *Key) (*Archive, error
 	if err != nil && !errors.Is(err, ErrNoPoint) {
 		return nil, err
 	}
-	if err := s.Prepare(ctx, packFolder, indexFolder, prunedFolder, summaryFolder); err != nil || a.ID != "" {
+	if err := s.Prepare(ctx, packFolder, indexFolder, prunedFolder, summaryFolder, dateFolder); err != nil || a.ID != "" {
 		return a, err
 	}
 	if err == nil { // The key must fit what is there.

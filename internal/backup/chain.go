@@ -94,6 +94,11 @@ func (c *chain) save(ctx context.Context, kind kind, h header) error {
 	if err := c.check(ctx, c.head); err != nil {
 		return err
 	}
+	if kind == pointKind {
+		if err := c.archive.date(ctx, name.id); err != nil {
+			return err
+		}
+	}
 	if h.Protocol = c.state.Protocol; h.Protocol >= protocol.BackupHistories {
 		h.Since = c.state.since
 	}

@@ -143,7 +143,7 @@ func (w *world) now() time.Time {
 }
 
 func (w *world) archive(s store.Store) *Archive {
-	return &Archive{ID: "test", store: s, key: w.key, now: w.now, tableBytes: w.tableBytes}
+	return &Archive{ID: "test", store: s, key: w.key, hostTime: w.now, tableBytes: w.tableBytes}
 }
 
 // resume starts a backup, which goes on from what there is now.

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"fernhill.example/quarry/internal/backup/store"
 )
 
 // id names a pack or an index by when it was written. Ids sort by that time.
@@ -22,6 +24,7 @@ const (
 
 var (
 	wholeID       = regexp.MustCompile(`^` + idForm + `$`)
+	leadingID     = regexp.MustCompile(`^` + idForm)
 	indexNameForm = regexp.MustCompile(`^(` + idForm + `)_(point|step|base)_(` + idForm + `|` + noParent + `)\.(\d)$`)
 )
 
@@ -90,14 +93,27 @@ type history struct {
 	prunedBefore id
 }
 
-// readHistory reads the mark last, so that any index which it misses for a prune is older than that.
+// readHistory lists the indexes between two looks that find the same mark. So it has the bases and all else that
+// came before that mark, and any index which it misses for a prune is older than that.
 func (a *Archive) readHistory(ctx context.Context) (*history, error) {
-	h := &history{indexes: map[id]indexName{}, bases: map[id]indexName{}, copies: map[indexName]uint{}}
-	// A listing may show an object that came while it ran, and miss one that came before that. So it is repeated while a parent is missing.
+	mark, err := a.readMark(ctx)
+	for err == nil {
+		h := &history{indexes: map[id]indexName{}, bases: map[id]indexName{}, copies: map[indexName]uint{}, prunedBefore: mark}
+		if err = a.listIndexes(ctx, h); err != nil {
+			break
+		} else if mark, err = a.readMark(ctx); err == nil && mark == h.prunedBefore {
+			return h, a.addMissingBases(ctx, h)
+		}
+	}
+	return nil, err
+}
+
+// A listing may show an object that came while it ran, and miss one that came before that. So listIndexes repeats it while a parent is missing.
+func (a *Archive) listIndexes(ctx context.Context, h *history) error {
 	for range 2 {
 		objects, err := a.store.List(ctx, indexFolder)
 		if err != nil {
-			return nil, err
+			return err
 		}
 		for _, object := range objects {
 			h.add(object)
@@ -106,9 +122,25 @@ func (a *Archive) readHistory(ctx context.Context) (*history, error) {
 			break
 		}
 	}
-	var err error
-	h.prunedBefore, err = a.readMark(ctx)
-	return h, err
+	return nil
+}
+
+// addMissingBases has a base that is lost count as damaged. Its index would otherwise pass for one that came too late for the prune.
+// A mark vouches for the base of its own id, and for those that it lists.
+func (a *Archive) addMissingBases(ctx context.Context, h *history) error {
+	if h.prunedBefore == "" || !slices.ContainsFunc(h.ids, h.lacksParent) {
+		return nil
+	}
+	listed, err := a.store.Get(ctx, prunedFolder+"/"+string(h.prunedBefore), 0, store.Whole)
+	if err != nil && !isDamage(err) {
+		return err
+	}
+	for _, i := range append(strings.Fields(string(listed)), string(h.prunedBefore)) {
+		if chain, missing := h.ancestry(id(i)); len(chain) > 0 && missing != "" {
+			h.bases[id(i)] = indexName{id: id(i), kind: baseKind}
+		}
+	}
+	return nil
 }
 
 func (h *history) add(object string) {

@@ -35,6 +35,8 @@ type header struct {
 	Buckets map[string]jsontext.Value `json:"buckets,omitempty"`
 	// Unread names the files whose bytes the cluster had lost. The point has their last good versions, if any.
 	Unread []string `json:"unread,omitempty"`
+	// UnreadFiles has their ids, for which the next round asks again. It needs protocol.UnreadFiles.
+	UnreadFiles []uint64 `json:"unread_files,omitempty"`
 	// Cursor is where the next round goes on in the cluster's feed of changes. Without one, it looks at all files.
 	Cursor string `json:"cursor,omitempty"`
 }

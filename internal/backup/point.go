@@ -31,6 +31,7 @@ type Point struct {
 	// Unread are the files of which the cluster had lost bytes. The point has their last good versions, if any.
 	Unread []string
 
+	id      id
 	archive *Archive
 	state   *state
 	// shared has the [nameKey] of each name that several files have.
@@ -45,33 +46,29 @@ func (p *Point) Err() error { return p.state.space.Err() }
 
 // Points returns when each kept point was finished, oldest first.
 func (a *Archive) Points(ctx context.Context) (finished []time.Time, _ error) {
-	h, err := a.readHistory(ctx)
-	if err != nil {
-		return nil, err
+	_, points, err := a.readPoints(ctx)
+	for _, point := range points {
+		finished = append(finished, point.finished)
 	}
-	for _, point := range h.points() {
-		finished = append(finished, point.time())
-	}
-	return finished, nil
+	return finished, err
 }
 
 // Point reads the last point that was finished by a time, so it has no later change. The zero time means the newest.
 func (a *Archive) Point(ctx context.Context, at time.Time) (*Point, error) {
 	for {
-		h, err := a.readHistory(ctx)
+		h, points, err := a.readPoints(ctx)
 		if err != nil {
 			return nil, err
 		}
-		points := h.points()
 		if len(points) == 0 {
 			return nil, a.errNoPoints()
 		}
-		oldest := points[0].time()
-		if points = slices.DeleteFunc(points, func(i id) bool { return !at.IsZero() && i.time().After(at) }); len(points) == 0 {
+		oldest := points[0].finished
+		if points = slices.DeleteFunc(points, func(p datedPoint) bool { return !at.IsZero() && p.finished.After(at) }); len(points) == 0 {
 			return nil, fmt.Errorf("%s has %w from before %s", a, ErrNoPoint, oldest.Format(time.RFC3339Nano))
 		}
 		last := points[len(points)-1]
-		s, err := a.readState(ctx, h, last)
+		s, err := a.readState(ctx, h, last.id)
 		if err != nil {
 			return nil, err
 		}
@@ -88,7 +85,7 @@ func (a *Archive) Point(ctx context.Context, at time.Time) (*Point, error) {
 				return nil, err
 			}
 		}
-		p := &Point{Finished: last.time(), Began: s.Began, Damage: s.damage, Unread: s.Unread, archive: a, state: s, shared: s.newSet()}
+		p := &Point{Finished: last.finished, id: last.id, Began: s.Began, Damage: s.damage, Unread: s.Unread, archive: a, state: s, shared: s.newSet()}
 		for name, files := range s.claimants("") {
 			if len(files) > 1 {
 				p.shared.Add(name)
@@ -224,6 +221,9 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 	defer cancel(nil)
 	blocks := newBlockCache(func(b *block) ([]byte, error) {
 		plain, err := s.point.archive.readBlock(ctx, b)
+		if errors.Is(err, ErrDamaged) {
+			err = s.point.unlessPruned(ctx, err)
+		}
 		if err != nil && !errors.Is(err, ErrDamaged) {
 			cancel(err)
 		}
@@ -249,6 +249,14 @@ func (s *Selection) Restore(ctx context.Context, target restore.Target, progress
 		}
 	})
 	return cmp.Or(context.Cause(ctx), err, s.point.Err())
+}
+
+// unlessPruned returns some damage, unless a prune may have caused it.
+func (p *Point) unlessPruned(ctx context.Context, damage error) error {
+	if mark, err := p.archive.readMark(ctx); err == nil && mark > p.id {
+		return fmt.Errorf("%s has %w of %s any more: a prune has dropped that point while it was read", p.archive, ErrNoPoint, p.Finished.Format(time.RFC3339Nano))
+	}
+	return damage
 }
 
 func (f *selected) open(blocks *blockCache) io.Reader {

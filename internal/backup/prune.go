@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -31,7 +32,7 @@ const orphanAge = 24 * time.Hour
 
 // Retention says which points to keep. The newest always stays.
 type Retention struct {
-	// Within keeps what it takes to restore as of any time in this span before now.
+	// Within keeps what it takes to restore as of any time in this span before now, or before the newest point if that is over a day old.
 	Within time.Duration
 	Last   int
 }
@@ -49,19 +50,21 @@ type Pruning struct {
 
 // PlanPrune changes nothing.
 func (a *Archive) PlanPrune(ctx context.Context, keep Retention) (Pruning, error) {
-	h, err := a.readHistory(ctx)
+	_, points, err := a.readPoints(ctx)
 	if err != nil {
 		return Pruning{}, err
-	}
-	points := h.points()
-	if len(points) == 0 {
+	} else if len(points) == 0 {
 		return Pruning{}, a.errNoPoints()
 	}
+	now := a.now()
+	if newest := points[len(points)-1].finished; now.Sub(newest) > orphanAge { // Either the backups have stopped, or this clock is fast.
+		now = newest
+	}
 	first := max(len(points)-max(keep.Last, 1), 0)
-	for since := a.now().Add(-keep.Within); keep.Within > 0 && first > 0 && points[first].time().After(since); {
+	for keep.Within > 0 && first > 0 && points[first].finished.After(now.Add(-keep.Within)) {
 		first--
 	}
-	return Pruning{DroppedPoints: first, KeptPoints: len(points) - first, Oldest: points[first].time(), before: points[first]}, nil
+	return Pruning{DroppedPoints: first, KeptPoints: len(points) - first, Oldest: points[first].finished, before: points[first].id}, nil
 }
 
 // Prune carries a plan out. It deletes nothing while a point that it keeps has lost an index.
@@ -73,7 +76,7 @@ func (a *Archive) Prune(ctx context.Context, plan Pruning) (Pruning, error) {
 	if plan.DeletedPacks, err = a.sweep(ctx); err != nil || plan.DroppedPoints == 0 {
 		return plan, err
 	}
-	return plan, a.store.Delete(ctx, reserveName) // The next backup makes a smaller one.
+	return plan, a.deleteReserve(ctx) // The next backup makes a smaller one.
 }
 
 // giveUp takes the first two steps.
@@ -91,10 +94,18 @@ func (a *Archive) giveUp(ctx context.Context, before id) error {
 	if err := a.writeBases(ctx, h, before); err != nil {
 		return err
 	}
-	return a.store.Put(ctx, prunedFolder+"/"+string(before), nil)
+	var listed []byte
+	for _, i := range slices.Sorted(maps.Keys(h.bases)) {
+		if i > before {
+			listed = append(listed, i+"\n"...)
+		}
+	}
+	return a.store.Put(ctx, prunedFolder+"/"+string(before), listed)
 }
 
+// writeBases adds them to the history too.
 func (a *Archive) writeBases(ctx context.Context, h *history, before id) error {
+	written := map[id]indexName{}
 	if _, there := h.indexes[before]; !there {
 		return refusePrune(missingIndex(before))
 	}
@@ -118,7 +129,9 @@ func (a *Archive) writeBases(ctx context.Context, h *history, before id) error {
 		if err := a.writeBase(ctx, h, i, before); err != nil {
 			return err
 		}
+		written[i] = indexName{id: i, kind: baseKind}
 	}
+	maps.Copy(h.bases, written)
 	return nil
 }
 
@@ -207,9 +220,11 @@ func (a *Archive) sweep(ctx context.Context) (deletedPacks int, _ error) {
 	if err != nil {
 		return 0, err
 	}
-	h, err := a.readSettledHistory(ctx)
+	h, points, err := a.readPoints(ctx)
 	if err != nil {
 		return 0, err
+	} else if len(points) == 0 {
+		return 0, a.errNoPoints()
 	}
 	var kept, dropped []indexName
 	needed := h.closure(h.kept())
@@ -236,11 +251,11 @@ func (a *Archive) sweep(ctx context.Context) (deletedPacks int, _ error) {
 	if err := eachAtOnce(dropped, func(name indexName) error { return a.deleteIndex(ctx, name) }); err != nil {
 		return 0, err
 	}
-	if err := a.deleteSummaries(ctx, h); err != nil {
+	if err := errors.Join(a.deleteSummaries(ctx, h), a.deleteLeftovers(ctx, h.prunedBefore)); err != nil {
 		return 0, err
 	}
 	// A clock that is ahead must not make orphans of the packs of a backup that is running.
-	orphanedBefore := min(a.newID(""), h.ids[len(h.ids)-1]).time().Add(-orphanAge)
+	orphanedBefore := slices.MinFunc([]time.Time{a.now(), points[len(points)-1].finished}, time.Time.Compare).Add(-orphanAge)
 	packs = slices.DeleteFunc(packs, func(name string) bool {
 		pack, _, _ := strings.Cut(name, store.Partial)
 		return !id(pack).valid() || keptPacks[id(name)] || !droppedPacks[id(pack)] && !id(pack).time().Before(orphanedBefore)
@@ -248,21 +263,21 @@ func (a *Archive) sweep(ctx context.Context) (deletedPacks int, _ error) {
 	return len(packs), eachAtOnce(packs, func(name string) error { return a.store.Delete(ctx, packFolder+"/"+name) })
 }
 
-// readSettledHistory lists the indexes after the mark that it returns was left, as only that shows all which need earlier ones.
-func (a *Archive) readSettledHistory(ctx context.Context) (*history, error) {
-	for {
-		mark, err := a.readMark(ctx)
-		if err != nil {
-			return nil, err
-		}
-		h, err := a.readHistory(ctx)
-		if err == nil && len(h.points()) == 0 {
-			err = a.errNoPoints()
-		}
-		if err != nil || h.prunedBefore == mark {
-			return h, err
-		}
+// deleteLeftovers deletes the dates of the indexes before a mark, and what killed programs had written of those.
+func (a *Archive) deleteLeftovers(ctx context.Context, mark id) (err error) {
+	for _, folder := range []string{indexFolder, summaryFolder, prunedFolder, dateFolder} {
+		err = errors.Join(err, a.deleteIn(ctx, folder, func(name string) bool {
+			owner := id(leadingID.FindString(name))
+			return owner != "" && owner < mark && (folder == dateFolder || strings.Contains(name, store.Partial))
+		}))
 	}
+	return err
+}
+
+func (a *Archive) deleteIn(ctx context.Context, folder string, chosen func(name string) bool) error {
+	names, err := a.store.List(ctx, folder)
+	names = slices.DeleteFunc(names, func(name string) bool { return !chosen(name) })
+	return errors.Join(err, eachAtOnce(names, func(name string) error { return a.store.Delete(ctx, folder+"/"+name) }))
 }
 
 // packsOf reads all indexes, even if it returns the damage of one.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -62,16 +63,29 @@ func (a *Archive) readIndex(ctx context.Context, name indexName) (_ *index, fail
 // spoolBytes is how much of a sealed index is in memory.
 func (a *Archive) spoolBytes() int { return a.tableBytes / 3 }
 
+// download begins again if another prune has replaced a base between two ranges. Each sealing begins with a key of its own.
 func (a *Archive) download(ctx context.Context, object string, to *scratch.Spool) error {
-	for offset, length := int64(0), int64(a.spoolBytes()); ; offset += length {
-		part, err := a.store.Get(ctx, object, offset, length)
+	length := int64(a.spoolBytes())
+	first, err := a.store.Get(ctx, object, 0, length)
+	for err == nil {
+		if _, err = to.Write(first); int64(len(first)) < length {
+			break
+		}
+		for part := first; err == nil && int64(len(part)) == length; {
+			if part, err = a.store.Get(ctx, object, to.Reader().Size(), length); err == nil {
+				_, err = to.Write(part)
+			}
+		}
+		before := first
 		if err == nil {
-			_, err = to.Write(part)
+			first, err = a.store.Get(ctx, object, 0, length)
 		}
-		if err != nil || int64(len(part)) < length {
-			return err
+		if bytes.Equal(first, before) {
+			break
 		}
+		to.Reset()
 	}
+	return err
 }
 
 func (a *Archive) readCopy(ctx context.Context, name indexName, number int) (_ *index, err error) {

@@ -32,7 +32,8 @@ type Job struct {
 	// Progress, if set, is told the bytes read so far in a round, by many goroutines.
 	Progress func(read int64)
 
-	chain *chain
+	chain       *chain
+	toldOfClock bool
 }
 
 // Summary is what a round has done.
@@ -130,6 +131,9 @@ func (r *round) noteUnread(w client.Wanted) {
 }
 
 func (r *round) run(ctx context.Context) (Summary, error) {
+	if err := r.setClock(ctx); err != nil {
+		return Summary{}, err
+	}
 	c, began := r.chain, r.Archive.now()
 	c.roundBegan, c.savedAt = began, began
 	r.unread, r.free = map[client.Wanted]bool{}, c.state.newSet()
@@ -161,6 +165,7 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if err := source.files(ctx, c.state, found); err != nil {
 		return Summary{}, err
 	}
+	found.addUnread(c.state)
 	if err := r.fetch(ctx, found.changed, exportsAtOnce); err != nil {
 		return Summary{}, err
 	}
@@ -176,26 +181,25 @@ func (r *round) run(ctx context.Context) (Summary, error) {
 	if err := r.keepLastGood(ctx); err != nil {
 		return Summary{}, err
 	}
-	unread, err := r.settleNames(ctx, source)
-	if err == nil && len(r.unread) > 0 {
-		// The feed has no names for those files, and would not bring them up again.
-		if cursor = ""; source != changes(all) {
-			unread, err = r.settleNames(ctx, all)
-		}
+	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Cursor: cursor}
+	if h.Unread, err = r.settleNames(ctx, source); err == nil && len(r.unread) > 0 {
+		err = r.listUnread(ctx, &h, source, all)
 	}
 	if err != nil {
 		return Summary{}, err
 	}
-	h := header{Cluster: c.state.Cluster, Began: began.UTC(), Unread: unread, Cursor: cursor}
 	if h.Buckets, err = r.bucketsSince(ctx, buckets); err == nil {
 		err = r.checkCluster(ctx)
+	}
+	if err == nil {
+		err = r.setClock(ctx)
 	}
 	if err == nil {
 		r.closePrefixes(&h, r.private)
 		err = r.finish(ctx, h)
 	}
 	return Summary{
-		Point: c.head.id.time(), Began: h.Began, Files: c.state.count, Unread: h.Unread, Scanned: r.scanned,
+		Point: r.Archive.timeOf(c.head.id), Began: h.Began, Files: c.state.count, Unread: h.Unread, Scanned: r.scanned,
 		ChangedFiles: r.changed.Load(), ReadBytes: r.read.Load(), SentBytes: c.sent,
 	}, err
 }
@@ -225,7 +229,7 @@ func (r *round) finish(ctx context.Context, h header) error {
 }
 
 func (h header) sameAs(other header) bool {
-	return slices.Equal(h.Unread, other.Unread) && maps.EqualFunc(h.Buckets, other.Buckets, slices.Equal)
+	return slices.Equal(h.Unread, other.Unread) && slices.Equal(h.UnreadFiles, other.UnreadFiles) && maps.EqualFunc(h.Buckets, other.Buckets, slices.Equal)
 }
 
 func (r *round) checkCluster(ctx context.Context) error {

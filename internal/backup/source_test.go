@@ -39,8 +39,12 @@ type source struct {
 	stale     bool
 	// floor is the feed's length at the last restart.
 	floor int
+	// lost is a file whose bytes cannot be read.
+	lost uint64
 	// meanwhile, if set, precedes each request.
 	meanwhile func()
+	// now, if set, dates the answers.
+	now func() time.Time
 }
 
 func (s *source) someName() string {
@@ -135,6 +139,9 @@ func (s *source) RoundTrip(r *http.Request) (*http.Response, error) {
 		}
 	}
 	w := httptest.NewRecorder()
+	if s.now != nil {
+		w.Header().Set("Date", s.now().Format(http.TimeFormat))
+	}
 	for _, wanted := range request.Files {
 		s.export(wanted, w.Body)
 	}
@@ -215,6 +222,10 @@ func (s *source) export(wanted client.Wanted, to *bytes.Buffer) {
 	switch {
 	case !there:
 		file = client.Exported{Refusal: &client.Error{Code: client.ErrNotFound}}
+	case wanted.SkipBytes:
+		file.From = file.Size
+	case id == s.lost:
+		file = client.Exported{Refusal: &client.Error{Code: client.ErrDataLost}}
 	case wanted.FileID == id && wanted.RewriteVersion == f.rewrite && wanted.Size > 0 && wanted.Size <= c.Size:
 		file.From = wanted.Size
 	case wanted.Earlier != nil && wanted.Earlier.RewriteVersion+1 == f.rewrite:

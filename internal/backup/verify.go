@@ -1,12 +1,15 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"maps"
 	"slices"
 	"sync"
 	"time"
+
+	"fernhill.example/quarry/internal/backup/scratch"
 )
 
 // Verdict is what a verification has found.
@@ -29,27 +32,38 @@ type blockPlace struct {
 type verification struct {
 	archive  *Archive
 	progress func(bytes int64)
+	// sound has the blocks that have been read, by their pack and offset.
+	sound *scratch.Set
 
 	mu      sync.Mutex
+	read    int64
 	verdict Verdict
 	damage  map[string]bool
 	unsound map[blockPlace]bool
 }
 
 // Verify reads, decrypts and decompresses all that the kept points need, and changes nothing.
+// What looks like damage may be the work of a prune. It then goes through the indexes again, but reads no sound block twice.
 func (a *Archive) Verify(ctx context.Context, progress func(bytes int64)) (Verdict, error) {
-	for {
+	space := new(scratch.Space)
+	defer space.Close()
+	v := &verification{archive: a, progress: progress, sound: scratch.NewSet(space, a.tableBytes)}
+	for earlier := (*history)(nil); ; {
 		h, err := a.readHistory(ctx)
 		if err != nil {
 			return Verdict{}, err
 		}
-		v := &verification{archive: a, progress: progress, damage: map[string]bool{}, unsound: map[blockPlace]bool{}}
-		if err := v.run(ctx, h); err != nil || len(v.damage) == 0 {
+		v.verdict, v.damage, v.unsound = Verdict{}, map[string]bool{}, map[blockPlace]bool{}
+		if err := cmp.Or(v.run(ctx, h), space.Err()); err != nil || len(v.damage) == 0 {
 			return v.verdict, err
 		}
-		if mark, err := a.readMark(ctx); err != nil || mark == h.prunedBefore { // Otherwise it may have been no damage, but a prune.
+		// The prune of this very mark may still be deleting what a late point needs.
+		exposed := slices.ContainsFunc(h.closure(h.points()), func(i id) bool { return i < h.prunedBefore })
+		repeated := earlier != nil && earlier.prunedBefore == h.prunedBefore
+		if mark, err := a.readMark(ctx); err != nil || mark == h.prunedBefore && (!exposed || repeated) {
 			return v.verdict, err
 		}
+		earlier = h
 	}
 }
 
@@ -151,14 +165,22 @@ func (v *verification) checkIndex(ctx context.Context, name indexName, copies in
 	})
 }
 
-func (v *verification) checkBlock(ctx context.Context, b *block) error {
-	_, err := v.archive.readBlock(ctx, b)
+func (v *verification) checkBlock(ctx context.Context, b *block) (err error) {
+	key := string(b.Pack) + numberKey(uint64(b.Offset))
+	known := v.sound.Has(key)
+	if !known {
+		if _, err = v.archive.readBlock(ctx, b); err == nil {
+			v.sound.Add(key)
+		}
+	}
 	v.mu.Lock()
 	defer v.mu.Unlock()
 	if err != nil {
 		v.unsound[blockPlace{b.Pack, b.Offset}] = true
 	}
-	v.verdict.Bytes += b.Length
-	v.progress(v.verdict.Bytes)
+	if v.verdict.Bytes += b.Length; !known {
+		v.read += b.Length
+		v.progress(v.read)
+	}
 	return v.note(err)
 }

@@ -8,12 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Partial is in the name of a file that a Put was writing when it was killed.
 const Partial = ".partial-"
 
-// Folder is a Store in a file system. Only its owner can read what it creates.
+// Folder is a Store in a file system. Only its owner can read what it creates: see [Folder.handOver].
 type Folder string
 
 func (f Folder) String() string { return string(f) }
@@ -22,13 +23,62 @@ func (f Folder) path(name string) string { return filepath.Join(string(f), name)
 
 // Prepare implements [Store].
 func (f Folder) Prepare(_ context.Context, folders ...string) error {
+	if err := os.MkdirAll(string(f), 0o700); err != nil {
+		return err
+	}
 	for _, folder := range folders {
-		if err := os.MkdirAll(f.path(folder), 0o700); err != nil {
+		if err := f.makeFolder(folder); err != nil {
 			return err
 		}
 	}
 	_ = syncFolder(f.path("..")) // The user may have no right to read that one.
 	return syncFolder(string(f))
+}
+
+func (f Folder) makeFolder(name string) error {
+	user, group, foreign := f.owner()
+	if err := os.Mkdir(f.path(name), 0o700); errors.Is(err, fs.ErrExist) {
+		return nil
+	} else if err != nil || !foreign {
+		return err
+	}
+	_ = os.Lchown(f.path(name), user, group) // Where root may not do that, the backup is its own.
+	return nil
+}
+
+// owner returns that of the indexes, or else of the place. It is foreign if root is writing into another user's backup.
+func (f Folder) owner() (user, group int, foreign bool) {
+	if os.Geteuid() != 0 {
+		return 0, 0, false
+	}
+	for _, name := range []string{IndexFolder, ""} {
+		var info syscall.Stat_t
+		if syscall.Stat(f.path(name), &info) == nil {
+			return int(info.Uid), int(info.Gid), info.Uid != 0
+		}
+	}
+	return 0, 0, false
+}
+
+// handOver gives a new file to the backup's owner, who could otherwise not read what root has written.
+func (f Folder) handOver(file *os.File) error {
+	user, group, foreign := f.owner()
+	var info syscall.Stat_t
+	if !foreign || syscall.Fstat(int(file.Fd()), &info) == nil && int(info.Uid) == user {
+		return nil
+	}
+	return file.Chown(user, group)
+}
+
+// Extend appends to a file, which it creates if need be. It is not durable.
+func (f Folder) Extend(name string, content io.Reader) error {
+	file, err := os.OpenFile(f.path(name), os.O_WRONLY|os.O_APPEND|os.O_CREATE|syscall.O_NOFOLLOW, 0o600)
+	if err != nil {
+		return err
+	} else if err = f.handOver(file); err == nil {
+		_, err = io.Copy(file, content)
+	}
+	return errors.Join(err, file.Close())
 }
 
 // Put implements [Store].
@@ -47,7 +97,10 @@ func (f Folder) put(name string, content io.Reader) error {
 	if err != nil {
 		return err
 	}
-	if _, err = io.Copy(file, content); err == nil {
+	if err = f.handOver(file); err == nil {
+		_, err = io.Copy(file, content)
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
@@ -100,6 +153,20 @@ func (f Folder) List(_ context.Context, folder string) ([]string, error) {
 	}
 	defer opened.Close()
 	return opened.Readdirnames(0)
+}
+
+// Sizes implements [Measured].
+func (f Folder) Sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	names, err := f.List(ctx, folder)
+	sizes := make(map[string]int64, len(names))
+	for _, name := range names {
+		if info, err := os.Lstat(f.path(filepath.Join(folder, name))); err == nil {
+			sizes[name] = info.Size()
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
+	return sizes, err
 }
 
 // Delete implements [Store].

@@ -9,9 +9,12 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"github.com/minio/minio-go/v7"
@@ -23,6 +26,8 @@ const (
 	requestTimeout = 10 * time.Minute
 	// readAttempts is for answers that break off. The library repeats only requests that get none.
 	readAttempts = 3
+	// longestPut is well below the 5 GiB that S3 takes in one request. A longer object goes in parts.
+	longestPut = 1 << 30
 )
 
 // Service says how to reach an S3 service. Nothing is looked up anywhere else, and no other host is asked.
@@ -33,8 +38,9 @@ type Service struct {
 
 // S3 is a Store under a prefix of a bucket.
 type S3 struct {
-	client minio.Core
-	Bucket string
+	client     minio.Core
+	longestPut int64
+	Bucket     string
 	// Prefix is empty, or ends in a slash.
 	Prefix string
 }
@@ -60,7 +66,7 @@ func NewS3(service Service, location string) (*S3, error) {
 		Creds: credentials.NewStaticV4(service.AccessKey, service.SecretKey, service.SessionToken), Secure: endpoint.Scheme == "https", Region: service.Region,
 		Transport: checkedAnswers{transport, time.Minute},
 	})
-	return &S3{minio.Core{Client: client}, bucket, prefix}, err
+	return &S3{minio.Core{Client: client}, longestPut, bucket, prefix}, err
 }
 
 func (s *S3) String() string { return "s3://" + s.Bucket + "/" + s.Prefix }
@@ -78,6 +84,10 @@ func (s *S3) PutFrom(ctx context.Context, name string, content *io.SectionReader
 	const bytesPerTimeout = 64 << 20
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout*time.Duration(1+content.Size()/bytesPerTimeout))
 	defer cancel()
+	if content.Size() > s.longestPut { // The library aborts an upload that fails.
+		_, err := s.client.Client.PutObject(ctx, s.Bucket, s.Prefix+name, content, content.Size(), minio.PutObjectOptions{DisableContentSha256: true, SendContentMd5: true})
+		return s.explain("write", name, err)
+	}
 	sum := md5.New()
 	if _, err := io.Copy(sum, io.NewSectionReader(content, 0, content.Size())); err != nil {
 		return err
@@ -119,15 +129,21 @@ func (s *S3) Get(ctx context.Context, name string, offset, length int64) (_ []by
 }
 
 // List implements [Store].
-func (s *S3) List(ctx context.Context, folder string) (names []string, _ error) {
-	prefix := s.Prefix + folder + "/"
+func (s *S3) List(ctx context.Context, folder string) ([]string, error) {
+	sizes, err := s.Sizes(ctx, folder)
+	return slices.Collect(maps.Keys(sizes)), err
+}
+
+// Sizes implements [Measured].
+func (s *S3) Sizes(ctx context.Context, folder string) (map[string]int64, error) {
+	prefix, sizes := s.Prefix+folder+"/", map[string]int64{}
 	for object := range s.client.ListObjectsIter(ctx, s.Bucket, minio.ListObjectsOptions{Prefix: prefix, Recursive: true}) {
 		if object.Err != nil {
 			return nil, s.explain("list", folder, object.Err)
 		}
-		names = append(names, strings.TrimPrefix(object.Key, prefix))
+		sizes[strings.TrimPrefix(object.Key, prefix)] = object.Size
 	}
-	return names, ctx.Err() // The library ends a listing that is cancelled as if it were whole.
+	return sizes, ctx.Err() // The library ends a listing that is cancelled as if it were whole.
 }
 
 // Delete implements [Store].
@@ -142,6 +158,8 @@ func (s *S3) explain(operation, name string, err error) error {
 		return nil
 	} else if response := minio.ToErrorResponse(err); response.Code == minio.NoSuchKey || response.StatusCode == http.StatusGone {
 		err = fs.ErrNotExist // Gone is Quarry's answer for bytes that it has lost.
+	} else if response.StatusCode == http.StatusInsufficientStorage || strings.HasSuffix(response.Code, "QuotaExceeded") {
+		err = fmt.Errorf("%w: %w", syscall.EDQUOT, err)
 	}
 	return &fs.PathError{Op: operation, Path: s.String() + name, Err: err}
 }

@@ -9,6 +9,16 @@ import (
 // Whole is the length that reads an object to its end.
 const Whole = -1
 
+// IndexFolder is one that every backup has.
+const IndexFolder = "index"
+
+// Measured is a store that tells how large its objects are.
+type Measured interface {
+	Store
+	// Sizes is List with each object's bytes.
+	Sizes(ctx context.Context, folder string) (map[string]int64, error)
+}
+
 // Store holds objects, whose names are FOLDER/NAME or NAME. Whoever lists or reads after a
 // Put or a Delete has returned must see its effect. It is safe for concurrent use.
 type Store interface {

@@ -58,3 +58,6 @@ const DoubtedTimes = Hardening
 const StagedLateness = Hardening
 // SkippedVersions has the roster list the versions that its timelines have skipped, so that a store knows when its own was lost.
 const SkippedVersions = Hardening
+
+// UnreadFiles has a backup's point list the ids of the files with lost bytes, so that the next round needs no scan to find them.
+const UnreadFiles = Hardening
