@@ -56,6 +56,7 @@ const DoubtedTimes = Hardening
 
 // StagedLateness has a shard tell how late the staged bytes are that a long repack has yet to reach.
 const StagedLateness = Hardening
+
 // SkippedVersions has the roster list the versions that its timelines have skipped, so that a store knows when its own was lost.
 const SkippedVersions = Hardening
 
