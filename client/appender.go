@@ -38,7 +38,7 @@ func (a *appender) takeSeam(data []byte) *Seam {
 	isControl := func(c byte) bool { return c < ' ' && !strings.ContainsRune("\a\t\n\v\f\r\x1b", rune(c)) }
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.hasLines = a.hasLines || bytes.IndexByte(data, '\n') >= 0 && !slices.ContainsFunc(data, isControl)
+	a.hasLines = a.hasLines || bytes.LastIndexByte(data, '\n') > 0 && !slices.ContainsFunc(data, isControl) // Protobuf often begins with a newline.
 	seam := a.left
 	if a.left = (Seam{}); !a.hasLines && data != nil {
 		return new(Seam)

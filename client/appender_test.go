@@ -50,7 +50,7 @@ func TestACopyToAnAppenderKeepsItsLinesWholeOrFails(t *testing.T) {
 func TestBlocksThatEndWithinALineAreTiedAndBinaryRecordsAreNot(t *testing.T) {
 	ctx, c := t.Context(), connect(t, sharedCluster(t), client.Options{})
 	bucket := freshBucket(t, c)
-	for start, want := range map[string]error{"one\npaid 10": client.ErrPreconditionFailed, "one\n": nil, "\x08\n\x01": nil} {
+	for start, want := range map[string]error{"one\npaid 10": client.ErrPreconditionFailed, "one\n": nil, "\x08\n\x01": nil, "\n a protobuf": nil} {
 		file := c.File(bucket, fmt.Sprintf("%x", start))
 		other := between(func() { must(file.Append(ctx, []byte("other\n"))) })
 		rest := "00 EUR\n"

@@ -1986,6 +1986,7 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - `TestTheRoomIsWhatTheBestPlacementGives` replaces the test of `roomForCopies`, and knows the caps.
 - `TestAStoreThatRestartsGoesOnWithItsScrub` expected a position from ten minutes earlier. It now expects one within a minute, and that untold damage is found again.
 - The simulation's operator asked for five replicas also if one rack would then have three. That is now refused, so it first adds a meta node in a new rack, as the refusal advises.
+
 ## After the oldest version became 11
 
 - The tests of the gates of version 11 went with the gates: no primed record, S3 setting or sliding rule before the finish, and a follower without a feed. A restart from version 10 is tested in their place, and the simulation holds that a 412 binds during an upgrade too.

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"fernhill.example/quarry/test/testcluster"
 )
@@ -76,6 +77,20 @@ func TestARecordersPostGrowsAheadOfItsPlaylist(t *testing.T) {
 	media.WantContent(sent)
 }
 
+// With -hls_playlist_type vod, the playlist comes only behind the whole file.
+func TestARecordersPostIsReadBeforeAnyPlaylist(t *testing.T) {
+	cluster := shared.Get(t)
+	media, content := cluster.File(t, t.Name()+"/index.ts"), strings.Repeat("0123456789", 5<<20)
+	put, post := beginUpload(t, "PUT", media, cluster.Token), beginUpload(t, "POST", media, "")
+	_ = post.SetWriteDeadline(time.Now().Add(testcluster.Timeout))
+	post.send(content).send("")
+	media.WantMissing()
+	if emptied, posted := put.end(), post.status(); posted != 200 || emptied != 200 {
+		t.Fatalf("the post gets %d, and the put %d", posted, emptied)
+	}
+	media.WantContent([]byte(content))
+}
+
 func TestAStrangersPostStoresNothing(t *testing.T) {
 	cluster := shared.Get(t)
 	alone, segment, single := cluster.File(t, t.Name()+"/alone.ts"), cluster.File(t, t.Name()+"/1.ts"), cluster.File(t, t.Name()+"/single.ts")
@@ -87,12 +102,14 @@ func TestAStrangersPostStoresNothing(t *testing.T) {
 
 	put, post = beginUpload(t, "PUT", single, cluster.Token), beginUpload(t, "POST", single, "").send("forged").send("")
 	refused = append(refused, beginUpload(t, "POST", single, "").send("true").end(), post.status())
-	put.end()
+	if status := put.end(); status < 400 {
+		t.Error("the empty put beside two posts gets", status)
+	}
 
 	if slices.ContainsFunc(refused, func(status int) bool { return status != 401 && status != 403 }) {
 		t.Errorf("the posts get %v", refused)
 	}
 	alone.WantMissing()
 	segment.WantContent([]byte("true"))
-	single.WantContent(nil)
+	single.WantMissing()
 }

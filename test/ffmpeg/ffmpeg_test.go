@@ -98,7 +98,7 @@ func TestAnUploadEqualsWhatFFmpegWritesToAFolder(t *testing.T) {
 // compare tells how the files under a prefix differ from those of a folder.
 func compare(t *testing.T, dir string, cluster *testcluster.Cluster, prefix string) error {
 	written, err := os.ReadDir(dir)
-	if err != nil || len(written) < 4 && !strings.Contains(prefix, "single") {
+	if err != nil || len(written) < 2 || len(written) < 4 && !strings.Contains(prefix, "single") {
 		t.Fatalf("ffmpeg wrote %d files: %v", len(written), err)
 	}
 	for _, file := range written {

@@ -77,7 +77,7 @@ func plantedBugs() []plantedBug {
 			{"gateway/files/write.go", " Terms: w.terms,", ""},
 		}},
 		{"a move is guarded only in its name's shard", `a move has deleted lines`, []edit{
-			{"metadata/catalog/change.go", "(e != nil || redirect.GetOutcome() == Outcome_OUTCOME_ELSEWHERE)", "e != nil"},
+			{"metadata/catalog/moves.go", "e == nil && redirect.GetOutcome() != Outcome_OUTCOME_ELSEWHERE", "e == nil"},
 		}},
 		{"lifetime rounded down", `does not cover its file`, []edit{
 			{"base/entry/lifetime.go", "later(padded, (unit-padded%unit)%unit)", "max(padded-padded%unit, expiry/Never*Never)"},
@@ -299,7 +299,7 @@ func plantedUpgradeBugs() []plantedBug {
 			{"gateway/files/refusals.go", "Allows(protocol.RefusedRepeats)", "Allows(protocol.Oldest)"},
 		}},
 		{"a shard stores a new field that nobody has sent", `has passed the gate: it is in a replica's records`, []edit{
-			{"metadata/catalog/repeats.go", "a.GetBeganAt() == 0 || !l.summary.Allows(protocol.RefusedRepeats)", "false"},
+			{"metadata/catalog/repeats.go", "a.GetBeganAt() == 0 || !l.summary.Allows(protocol.RefusedRepeats)", "!l.summary.Allows(protocol.Oldest)"},
 		}},
 		{"a shard adopts its leader's version, not the cluster's", `gave up on a sound disk: .*too old`, []edit{
 			{"maintenance/upgrade/upgrade.go", "version := client.Roster().ClusterVersion", "var version uint32\nfor _, n := range client.Roster().Nodes { version = max(version, n.NewestVersion) }"},

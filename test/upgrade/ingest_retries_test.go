@@ -52,3 +52,35 @@ func TestARetryOfAnIngestOutlastsAnUpgrade(t *testing.T) {
 	wantOutput(t, cluster, 0, "", "upgrade", "finish")
 	retryAll()
 }
+
+func TestARetryOfAnIngestIsDecodedAsTheLastReleaseDid(t *testing.T) {
+	t.Parallel()
+	cluster := testcluster.Start(t, testcluster.Options{Shards: 2, Program: testcluster.LastRelease(t)})
+	ship := func(key string) string {
+		gateway := cluster.Gateway(0)
+		gateway.Do(t, "POST", "/v1/ingest/default?key="+key, []byte("M\xfcller\n"), "Content-Type: text/plain; charset=latin1", "Idempotency-Key: k").Want(t, http.StatusOK)
+		record := `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1","body":{"new":"text"}}]}]}]}`
+		gateway.Do(t, "POST", "/v1/ingest/default/v1/logs?key="+key, []byte(record), "Content-Type: application/json", "Idempotency-Key: k").Want(t, http.StatusOK)
+		return string(gateway.Do(t, "GET", "/v1/files/default/"+key, nil).Want(t, http.StatusOK).Body)
+	}
+	first := ship("a")
+	cluster.KillAll(t)
+	cluster.UseProgram(testcluster.Binary(t))
+	cluster.Up(t)
+	cluster.WaitHealthy(t)
+	if retried, fresh := ship("a"), ship("b"); retried != first || fresh != first {
+		t.Errorf("the last release stores %q, a retry leaves %q, and a new request %q", first, retried, fresh)
+	}
+	wantOutput(t, cluster, 0, "", "upgrade", "finish")
+	if retried := ship("a"); retried != first {
+		t.Errorf("after the finish, a retry leaves %q in place of %q", retried, first)
+	}
+	tries := 0
+	testcluster.Eventually(t, testcluster.Timeout, func() error {
+		tries++
+		if fresh := ship(fmt.Sprint("c", tries)); !strings.Contains(fresh, "Müller") || !strings.Contains(fresh, `"new":"text"`) {
+			return fmt.Errorf("after the finish, a new request stores %q", fresh)
+		}
+		return nil
+	})
+}

@@ -111,6 +111,9 @@ func (g *routingGate) Wait() error {
 	return nil
 }
 
+// Allows reports whether the cluster has reached a version.
+func (s *Service) Allows(version uint32) bool { return s.meta.Roster().Allows(version) }
+
 // FirstRouting is FirstChoice for the way in which a request's records are given to files. It fails with ErrKeyReused if the first
 // attempt had another fingerprint. Each attempt renews the choice, because any of them may be the one that stores a line.
 //

@@ -46,7 +46,12 @@ func (s *Service) NoteServed(ctx context.Context, name string, r *Reader) error 
 	if !mayDelete(key, name) || !s.meta.Roster().Allows(protocol.NotedDownloads) {
 		return nil
 	}
-	served := &catalog.Served{File: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size, To: r.Range.To}
+	served := &catalog.Served{File: info.File, RewriteVersion: info.RewriteVersion, Size: info.Size}
+	hasGrown := info.ContentVersion > info.RewriteVersion
+	if hasGrown {
+		served.Ranges = []*catalog.ServedRange{{From: r.Range.From, To: r.Range.To}}
+		served.Growing = s.meta.ClusterTime().Add(-catalog.ServedLife).UnixNano() < info.ModifiedAt
+	}
 	note := &catalog.NoteRead{Name: name, Reader: readerOf(key), Served: served}
 	const renewalPause = catalog.ServedLife / 4
 	stop := s.rt.AfterFunc(renewalPause, func() {
@@ -60,7 +65,7 @@ func (s *Service) NoteServed(ctx context.Context, name string, r *Reader) error 
 		if known.Served.With(served).EqualVT(known.Served) && s.rt.Now().Add(2*renewalPause).UnixNano() < known.Until {
 			return nil
 		}
-	} else if info.ContentVersion <= info.RewriteVersion && s.noteMeanwhile(ctx, note) {
+	} else if !hasGrown && s.noteMeanwhile(ctx, note) {
 		return nil
 	}
 	return s.noteRead(ctx, note)

@@ -33,7 +33,7 @@ func (x *exchange) understand(r *route) (err error) {
 	}
 	for name, values := range x.fields {
 		switch {
-		case !httpheader.Asks(name, values) && !(strings.HasPrefix(name, "X-Amz-") && httpheader.AsksForPrivacy(name, values)):
+		case !httpheader.Asks(name, values) && (!strings.HasPrefix(name, "X-Amz-") || !httpheader.AsksForPrivacy(name, values)):
 		case strings.HasPrefix(name, "X-Amz-"):
 			return invalid("this port does not take the header %.80s: S3 has a port of its own", name)
 		case name == "Content-Range" || name == "Range":

@@ -49,6 +49,8 @@ type batch struct {
 	identified int
 	// beforeWholeLines has a retry make the lines that its first attempt made before protocol.WholeLines.
 	beforeWholeLines bool
+	// beforeKeptText does so for protocol.KeptText.
+	beforeKeptText bool
 	// pipeline is one that a document was meant to pass through.
 	pipeline string
 

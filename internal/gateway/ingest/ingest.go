@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
 )
@@ -79,7 +80,11 @@ type attempt struct {
 }
 
 func (a *attempt) run(ctx context.Context) error {
-	ours := wholeLinesMark + a.Arrival.UTC().Format(time.RFC3339Nano) + " " + cmp.Or(a.Template, a.by.Settings.GetIngestKey(), DefaultTemplate)
+	marks := wholeLinesMark
+	if a.service.Allows(protocol.KeptText) {
+		marks += keptTextMark
+	}
+	ours := marks + a.Arrival.UTC().Format(time.RFC3339Nano) + " " + cmp.Or(a.Template, a.by.Settings.GetIngestKey(), DefaultTemplate)
 	if err := a.sort(ctx, ours); err != nil {
 		return err
 	}
@@ -98,13 +103,14 @@ func (a *attempt) run(ctx context.Context) error {
 	return a.store(ctx, a.by)
 }
 
-// wholeLinesMark begins a routing. Those that a shard has from before protocol.WholeLines lack it.
-const wholeLinesMark = "+"
+// wholeLinesMark begins a routing. Those that a shard has from before protocol.WholeLines lack it. keptTextMark follows it likewise.
+const wholeLinesMark, keptTextMark = "+", "*"
 
 // sort decodes the body into a new batch. A routing is a time of arrival and a template, with a space between.
 // Nothing else may decide what the batch holds, or a retry would make other appends than the first attempt.
 func (a *attempt) sort(ctx context.Context, routing string) error {
 	routing, wholeLines := strings.CutPrefix(routing, wholeLinesMark)
+	routing, keptText := strings.CutPrefix(routing, keptTextMark)
 	moment, text, _ := strings.Cut(routing, " ")
 	arrival, err := time.Parse(time.RFC3339Nano, moment)
 	if err != nil {
@@ -122,7 +128,7 @@ func (a *attempt) sort(ctx context.Context, routing string) error {
 	}
 	defer allowed.core.Leave()
 	a.batch = newBatch(t, a.Protocol, arrival, allowed)
-	a.batch.beforeWholeLines = !wholeLines
+	a.batch.beforeWholeLines, a.batch.beforeKeptText = !wholeLines, !keptText
 	return a.Protocol.fill(a.batch, a.data, a.ContentType, a.Encoding)
 }
 

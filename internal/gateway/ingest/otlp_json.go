@@ -102,7 +102,7 @@ func (t *transcoder) member(m *openMessage) (more bool) {
 			if len(t.open) == 1 || t.batch.beforeWholeLines || bytes.ContainsAny(value[:1], "[{") && bytes.IndexByte(value, '[') >= 0 && bytes.IndexByte(value, '{') >= 0 {
 				m.unknownName = name
 			}
-			if !m.hasContent && m.keepsUnknown != nil && string(value) != "null" && !t.batch.beforeWholeLines && t.batch.claim(2*(6*len(name)+len(value))) {
+			if !m.hasContent && m.keepsUnknown != nil && string(value) != "null" && !t.batch.beforeKeptText && t.batch.claim(2*(6*len(name)+len(value))) {
 				m.unknown = append(append(appendString(append(m.unknown, ','), name), ':'), value...)
 			}
 			if t.flaw == nil && slices.Contains(recordLists, string(name)) {

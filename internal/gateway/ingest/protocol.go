@@ -98,8 +98,10 @@ func (p *Protocol) fill(b *batch, body []byte, contentType, compression string) 
 	if name := input.Compression(body); name != "" && (p != Loki || name != "zlib") {
 		return fmt.Errorf("%w: the body is compressed with %s: send it plain, or with one of these as its Content-Encoding: %s", files.ErrInvalid, name, Encodings)
 	}
-	if b.charset, err = charsetOf(contentType); err != nil {
-		return err
+	if !b.beforeKeptText {
+		if b.charset, err = charsetOf(contentType); err != nil {
+			return err
+		}
 	}
 	if err := p.decode(b, body, strings.TrimSpace(mediaType)); err != nil && b.err == nil {
 		return fmt.Errorf("%w: %w", files.ErrInvalid, err)

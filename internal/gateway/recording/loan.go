@@ -80,6 +80,14 @@ func (all *Recorders) Borrow(r *http.Request, name string) *Upload {
 // Key returns the one that it was entered with.
 func (u *Upload) Key() Key { return u.key }
 
+// UndecidedLoan returns a channel that is closed once AwaitLoan would not wait. It is nil if that is so already.
+func (u *Upload) UndecidedLoan() <-chan struct{} {
+	if u.lender == nil || isClosed(u.lender.loan.decided) {
+		return nil
+	}
+	return u.lender.loan.decided
+}
+
 // AwaitLoan returns once the write may be stored, and fails if it has borrowed a key in vain.
 func (u *Upload) AwaitLoan() error {
 	if u.lender != nil && (!task.System().Wait(u.conn.Open(), u.lender.loan.decided, u.all.patience.playlist) || !u.lender.decide(false)) {
@@ -105,7 +113,7 @@ func (u *Upload) findsLent(put *Upload) bool {
 	return put.loan != nil && (quiet > 0 || isClosed(put.loan.decided)) && u.confirmLoan(put)
 }
 
-// lendersBody voids the loan with its first byte. Without one, it fails if the loan stands, or the put would empty the file.
+// lendersBody voids the loan with its first byte. Without one, it fails if a post has come, or the put would empty the file.
 type lendersBody struct {
 	io.ReadCloser
 	put   *Upload
@@ -121,6 +129,8 @@ func (b *lendersBody) Read(buffer []byte) (int, error) {
 		b.put.decide(false)
 	case errors.Is(err, io.EOF) && b.put.confirmLoan(b.put):
 		return 0, errors.New("the file's bytes have come by a post")
+	case errors.Is(err, io.EOF) && b.put.loan.taken: // Nothing changes a loan that is decided.
+		return 0, errVoidLoan
 	}
 	return count, err
 }

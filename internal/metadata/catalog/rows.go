@@ -63,7 +63,7 @@ func (c *Change) differsByRow(o *Change) bool {
 
 func (t *Target) differsByRow(o *Target) bool {
 	return t.Retired == o.Retired && t.CheckedRevision == o.CheckedRevision && t.Origin == o.Origin && t.Roster == o.Roster &&
-		t.Rules == o.Rules && t.Pointer.EqualVT(o.Pointer) && t.Writes.EqualVT(o.Writes)
+		t.Rules == o.Rules && t.Pointer.EqualVT(o.Pointer) && t.Writes.EqualVT(o.Writes) && t.Served.EqualVT(o.Served)
 }
 
 func (t *Timing) differsByRow(o *Timing) bool {

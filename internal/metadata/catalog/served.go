@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -14,30 +15,65 @@ import (
 const (
 	// ServedLife is how long that lasts after a read. A later deletion is taken for a deliberate one.
 	ServedLife = time.Hour
-	// leastRangedDownload is S3's smallest part. A read that stops short of that, and of the end, is only a look at the file.
+	// leastRangedDownload is S3's smallest part. A key that has less of a file's start has only looked at it.
 	leastRangedDownload = 5 << 20
+	// maxServedRanges is far more than the gaps between a download's parallel parts. To forget a range only refuses a deletion.
+	maxServedRanges = 64
 	// anyReader stands for the keys of a name beyond maxEarlierReads. Theirs are odd.
 	anyReader = 2
 )
 
 // With returns what a key has been served after a further read. The receiver may be nil.
 func (s *Served) With(read *Served) *Served {
-	if s == nil || s.File != read.File || s.RewriteVersion != read.RewriteVersion {
-		return read
+	both := &Served{File: read.File, RewriteVersion: read.RewriteVersion, Size: read.Size}
+	if s != nil && s.File == read.File && s.RewriteVersion == read.RewriteVersion {
+		both = s.CloneVT()
 	}
-	both := s.CloneVT()
-	if both.To = max(s.To, read.To); read.To == read.Size {
-		both.Size = max(s.Size, read.Size)
+	both.Size, both.Growing = min(both.Size, read.Size), both.Growing || read.Growing
+	for _, r := range read.Ranges {
+		// A look at old bytes is left out, so that a reader which jumps about costs no commits.
+		if start := both.reach(0); r.To >= both.Size || r.To-r.From >= leastRangedDownload || start >= leastRangedDownload && r.From <= start {
+			both.add(r.CloneVT())
+		}
 	}
 	return both
 }
 
+func (s *Served) add(next *ServedRange) {
+	apart := slices.DeleteFunc(s.Ranges, func(r *ServedRange) bool {
+		touches := r.From <= next.To && next.From <= r.To
+		if touches {
+			next.From, next.To = min(next.From, r.From), max(next.To, r.To)
+		}
+		return touches
+	})
+	s.Ranges = append(apart, next)
+	slices.SortFunc(s.Ranges, func(a, b *ServedRange) int { return cmp.Compare(a.From, b.From) })
+	s.Ranges = s.Ranges[:min(len(s.Ranges), maxServedRanges)]
+}
+
+// reach returns the first byte from an offset on that the key was not served.
+func (s *Served) reach(offset int64) int64 {
+	for _, r := range s.Ranges {
+		if r.From <= offset && offset < r.To {
+			return r.To
+		}
+	}
+	return offset
+}
+
 // lacks reports whether a file has grown by bytes that a key was not served. The record may be nil.
 func (c *core) lacks(s *Served, e *entry.Entry) bool {
-	if s == nil || e.ContentVersion <= e.RewriteVersion {
+	switch {
+	case s == nil:
 		return false
+	case e.ContentVersion <= e.RewriteVersion: // An overwrite drops the sums of a put.
+		return s.File == e.Id && s.reach(s.Size) < e.Size && e.Attributes.GetTag() == "" && len(e.Attributes.GetMd5()) == 0
+	case s.File != e.Id || s.RewriteVersion != c.rewriteVersion(e):
+		return true
 	}
-	return s.File != e.Id || s.RewriteVersion != c.rewriteVersion(e) || s.Size < e.Size || leastRangedDownload <= s.To && s.To < e.Size
+	start := s.reach(0)
+	return s.reach(s.Size) < e.Size || s.Growing && leastRangedDownload <= start && start < e.Size
 }
 
 // FindServed returns the place of a key's record, or -1.
@@ -48,14 +84,16 @@ func FindServed(reads []*EarlierRead, reader uint64) int {
 func (t *nameTable) noteServed(c *NoteRead) {
 	binding := t.getOrNew(c.Name)
 	reads := slices.DeleteFunc(slices.Clone(binding.EarlierReads), t.isOver)
-	note := &EarlierRead{Reader: c.Reader, Served: c.Served.CloneVT(), Until: t.latestTime() + int64(ServedLife)}
+	note := &EarlierRead{Reader: c.Reader, Served: c.Served, Until: t.latestTime() + int64(ServedLife)}
 	if FindServed(reads, c.Reader) < 0 && len(reads)-countEarlier(reads) >= maxEarlierReads {
 		note.Reader, note.Served = anyReader, &Served{}
 	}
+	var known *Served
 	if i := FindServed(reads, note.Reader); i >= 0 {
-		note.Served = reads[i].Served.With(note.Served)
+		known = reads[i].Served
 		reads = slices.Delete(reads, i, i+1)
 	}
+	note.Served = known.With(note.Served)
 	binding.EarlierReads = append(reads, note)
 	t.tidyAfter(note.Until, c.Name)
 	t.save(c.Name, binding)
