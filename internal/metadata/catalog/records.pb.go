@@ -1549,10 +1549,12 @@ type Served struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	File           uint64                 `protobuf:"varint,1290,opt,name=file,proto3" json:"file,omitempty"`
 	RewriteVersion uint64                 `protobuf:"varint,1291,opt,name=rewrite_version,json=rewriteVersion,proto3" json:"rewrite_version,omitempty"`
-	// The content's size at the key's first read, or at its latest that reached the end.
+	// The content's size at the key's first read.
 	Size int64 `protobuf:"varint,1292,opt,name=size,proto3" json:"size,omitempty"`
-	// Where its farthest read ended.
-	To            int64 `protobuf:"varint,1293,opt,name=to,proto3" json:"to,omitempty"`
+	// The ranges that may matter, in order and apart.
+	Ranges []*ServedRange `protobuf:"bytes,1294,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	// The file had grown shortly before one of the reads, and so perhaps since a tool asked for its size.
+	Growing       bool `protobuf:"varint,1295,opt,name=growing,proto3" json:"growing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1608,7 +1610,66 @@ func (x *Served) GetSize() int64 {
 	return 0
 }
 
-func (x *Served) GetTo() int64 {
+func (x *Served) GetRanges() []*ServedRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *Served) GetGrowing() bool {
+	if x != nil {
+		return x.Growing
+	}
+	return false
+}
+
+type ServedRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	From          int64                  `protobuf:"varint,1290,opt,name=from,proto3" json:"from,omitempty"`
+	To            int64                  `protobuf:"varint,1291,opt,name=to,proto3" json:"to,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ServedRange) Reset() {
+	*x = ServedRange{}
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ServedRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ServedRange) ProtoMessage() {}
+
+func (x *ServedRange) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ServedRange.ProtoReflect.Descriptor instead.
+func (*ServedRange) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ServedRange) GetFrom() int64 {
+	if x != nil {
+		return x.From
+	}
+	return 0
+}
+
+func (x *ServedRange) GetTo() int64 {
 	if x != nil {
 		return x.To
 	}
@@ -1661,7 +1722,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1734,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1747,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Info) GetFile() uint64 {
@@ -1864,7 +1925,7 @@ type Ending struct {
 
 func (x *Ending) Reset() {
 	*x = Ending{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1937,7 @@ func (x *Ending) String() string {
 func (*Ending) ProtoMessage() {}
 
 func (x *Ending) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +1950,7 @@ func (x *Ending) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ending.ProtoReflect.Descriptor instead.
 func (*Ending) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ending) GetSize() int64 {
@@ -1936,7 +1997,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +2009,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +2022,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Part) GetNumber() int64 {
@@ -2016,7 +2077,7 @@ type ExtentPage struct {
 
 func (x *ExtentPage) Reset() {
 	*x = ExtentPage{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2028,7 +2089,7 @@ func (x *ExtentPage) String() string {
 func (*ExtentPage) ProtoMessage() {}
 
 func (x *ExtentPage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2041,7 +2102,7 @@ func (x *ExtentPage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExtentPage.ProtoReflect.Descriptor instead.
 func (*ExtentPage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExtentPage) GetExtents() []*entry.Extent {
@@ -2065,7 +2126,7 @@ type Edit struct {
 
 func (x *Edit) Reset() {
 	*x = Edit{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2138,7 @@ func (x *Edit) String() string {
 func (*Edit) ProtoMessage() {}
 
 func (x *Edit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2151,7 @@ func (x *Edit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Edit.ProtoReflect.Descriptor instead.
 func (*Edit) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Edit) GetClearFrom() int64 {
@@ -2133,7 +2194,7 @@ type Move struct {
 
 func (x *Move) Reset() {
 	*x = Move{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2145,7 +2206,7 @@ func (x *Move) String() string {
 func (*Move) ProtoMessage() {}
 
 func (x *Move) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2158,7 +2219,7 @@ func (x *Move) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Move.ProtoReflect.Descriptor instead.
 func (*Move) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Move) GetFrom() int64 {
@@ -2201,7 +2262,7 @@ type Receipt struct {
 
 func (x *Receipt) Reset() {
 	*x = Receipt{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2213,7 +2274,7 @@ func (x *Receipt) String() string {
 func (*Receipt) ProtoMessage() {}
 
 func (x *Receipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2226,7 +2287,7 @@ func (x *Receipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Receipt.ProtoReflect.Descriptor instead.
 func (*Receipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Receipt) GetFingerprint() uint64 {
@@ -2293,7 +2354,7 @@ type Conditions struct {
 
 func (x *Conditions) Reset() {
 	*x = Conditions{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2305,7 +2366,7 @@ func (x *Conditions) String() string {
 func (*Conditions) ProtoMessage() {}
 
 func (x *Conditions) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2318,7 +2379,7 @@ func (x *Conditions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conditions.ProtoReflect.Descriptor instead.
 func (*Conditions) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Conditions) GetMatch() []string {
@@ -2406,7 +2467,7 @@ type Transaction struct {
 
 func (x *Transaction) Reset() {
 	*x = Transaction{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2418,7 +2479,7 @@ func (x *Transaction) String() string {
 func (*Transaction) ProtoMessage() {}
 
 func (x *Transaction) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2431,7 +2492,7 @@ func (x *Transaction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Transaction.ProtoReflect.Descriptor instead.
 func (*Transaction) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Transaction) GetId() uint64 {
@@ -2554,7 +2615,7 @@ type Relabel struct {
 
 func (x *Relabel) Reset() {
 	*x = Relabel{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2566,7 +2627,7 @@ func (x *Relabel) String() string {
 func (*Relabel) ProtoMessage() {}
 
 func (x *Relabel) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2579,7 +2640,7 @@ func (x *Relabel) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Relabel.ProtoReflect.Descriptor instead.
 func (*Relabel) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Relabel) GetVersion() uint64 {
@@ -2638,7 +2699,7 @@ type Lease struct {
 
 func (x *Lease) Reset() {
 	*x = Lease{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2650,7 +2711,7 @@ func (x *Lease) String() string {
 func (*Lease) ProtoMessage() {}
 
 func (x *Lease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2663,7 +2724,7 @@ func (x *Lease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lease.ProtoReflect.Descriptor instead.
 func (*Lease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Lease) GetHolder() uint64 {
@@ -2784,7 +2845,7 @@ type Hold struct {
 
 func (x *Hold) Reset() {
 	*x = Hold{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2796,7 +2857,7 @@ func (x *Hold) String() string {
 func (*Hold) ProtoMessage() {}
 
 func (x *Hold) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2809,7 +2870,7 @@ func (x *Hold) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hold.ProtoReflect.Descriptor instead.
 func (*Hold) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Hold) GetSlab() uint64 {
@@ -2956,7 +3017,7 @@ type UsageSample struct {
 
 func (x *UsageSample) Reset() {
 	*x = UsageSample{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2968,7 +3029,7 @@ func (x *UsageSample) String() string {
 func (*UsageSample) ProtoMessage() {}
 
 func (x *UsageSample) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2981,7 +3042,7 @@ func (x *UsageSample) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageSample.ProtoReflect.Descriptor instead.
 func (*UsageSample) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *UsageSample) GetLiveBytes() int64 {
@@ -3014,7 +3075,7 @@ type BackRef struct {
 
 func (x *BackRef) Reset() {
 	*x = BackRef{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3026,7 +3087,7 @@ func (x *BackRef) String() string {
 func (*BackRef) ProtoMessage() {}
 
 func (x *BackRef) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3039,7 +3100,7 @@ func (x *BackRef) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackRef.ProtoReflect.Descriptor instead.
 func (*BackRef) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BackRef) GetFile() uint64 {
@@ -3087,7 +3148,7 @@ type Copy struct {
 
 func (x *Copy) Reset() {
 	*x = Copy{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3099,7 +3160,7 @@ func (x *Copy) String() string {
 func (*Copy) ProtoMessage() {}
 
 func (x *Copy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3112,7 +3173,7 @@ func (x *Copy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Copy.ProtoReflect.Descriptor instead.
 func (*Copy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Copy) GetStore() string {
@@ -3140,7 +3201,7 @@ type Gap struct {
 
 func (x *Gap) Reset() {
 	*x = Gap{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3152,7 +3213,7 @@ func (x *Gap) String() string {
 func (*Gap) ProtoMessage() {}
 
 func (x *Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3165,7 +3226,7 @@ func (x *Gap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gap.ProtoReflect.Descriptor instead.
 func (*Gap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Gap) GetOffset() int64 {
@@ -3222,7 +3283,7 @@ type Slab struct {
 
 func (x *Slab) Reset() {
 	*x = Slab{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3295,7 @@ func (x *Slab) String() string {
 func (*Slab) ProtoMessage() {}
 
 func (x *Slab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3308,7 @@ func (x *Slab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slab.ProtoReflect.Descriptor instead.
 func (*Slab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Slab) GetId() uint64 {
@@ -3402,7 +3463,7 @@ type InventoryDigest struct {
 
 func (x *InventoryDigest) Reset() {
 	*x = InventoryDigest{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3475,7 @@ func (x *InventoryDigest) String() string {
 func (*InventoryDigest) ProtoMessage() {}
 
 func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3488,7 @@ func (x *InventoryDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InventoryDigest.ProtoReflect.Descriptor instead.
 func (*InventoryDigest) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *InventoryDigest) GetSums() []uint64 {
@@ -3460,7 +3521,7 @@ type NewChunk struct {
 
 func (x *NewChunk) Reset() {
 	*x = NewChunk{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3533,7 @@ func (x *NewChunk) String() string {
 func (*NewChunk) ProtoMessage() {}
 
 func (x *NewChunk) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3546,7 @@ func (x *NewChunk) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NewChunk.ProtoReflect.Descriptor instead.
 func (*NewChunk) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *NewChunk) GetChunk() *entry.Chunk {
@@ -3529,7 +3590,7 @@ type CordonedStores struct {
 
 func (x *CordonedStores) Reset() {
 	*x = CordonedStores{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3541,7 +3602,7 @@ func (x *CordonedStores) String() string {
 func (*CordonedStores) ProtoMessage() {}
 
 func (x *CordonedStores) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3554,7 +3615,7 @@ func (x *CordonedStores) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CordonedStores.ProtoReflect.Descriptor instead.
 func (*CordonedStores) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *CordonedStores) GetRosterVersion() uint64 {
@@ -3585,7 +3646,7 @@ type SetBack struct {
 
 func (x *SetBack) Reset() {
 	*x = SetBack{}
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3597,7 +3658,7 @@ func (x *SetBack) String() string {
 func (*SetBack) ProtoMessage() {}
 
 func (x *SetBack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_records_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_records_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3610,7 +3671,7 @@ func (x *SetBack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetBack.ProtoReflect.Descriptor instead.
 func (*SetBack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_records_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *SetBack) GetFrom() int64 {
@@ -3764,15 +3825,22 @@ const file_internal_metadata_catalog_records_proto_rawDesc = "" +
 	"\x05until\x18\xd8\b \x01(\x03R\x05until\x12\x17\n" +
 	"\x06serial\x18\xd9\b \x01(\x04R\x06serial\x12/\n" +
 	"\x06served\x18\x8a\n" +
-	" \x01(\v2\x16.quarry.catalog.ServedR\x06served\"m\n" +
+	" \x01(\v2\x16.quarry.catalog.ServedR\x06served\"\xad\x01\n" +
 	"\x06Served\x12\x13\n" +
 	"\x04file\x18\x8a\n" +
 	" \x01(\x04R\x04file\x12(\n" +
 	"\x0frewrite_version\x18\x8b\n" +
 	" \x01(\x04R\x0erewriteVersion\x12\x13\n" +
 	"\x04size\x18\x8c\n" +
-	" \x01(\x03R\x04size\x12\x0f\n" +
-	"\x02to\x18\x8d\n" +
+	" \x01(\x03R\x04size\x124\n" +
+	"\x06ranges\x18\x8e\n" +
+	" \x03(\v2\x1b.quarry.catalog.ServedRangeR\x06ranges\x12\x19\n" +
+	"\agrowing\x18\x8f\n" +
+	" \x01(\bR\agrowing\"3\n" +
+	"\vServedRange\x12\x13\n" +
+	"\x04from\x18\x8a\n" +
+	" \x01(\x03R\x04from\x12\x0f\n" +
+	"\x02to\x18\x8b\n" +
 	" \x01(\x03R\x02to\"\x82\x06\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x18\n" +
@@ -4007,7 +4075,7 @@ func file_internal_metadata_catalog_records_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_metadata_catalog_records_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(SlabKind)(0),            // 0: quarry.catalog.SlabKind
 	(SlabState)(0),           // 1: quarry.catalog.SlabState
@@ -4027,39 +4095,40 @@ var file_internal_metadata_catalog_records_proto_goTypes = []any{
 	(*Binding)(nil),          // 15: quarry.catalog.Binding
 	(*EarlierRead)(nil),      // 16: quarry.catalog.EarlierRead
 	(*Served)(nil),           // 17: quarry.catalog.Served
-	(*Info)(nil),             // 18: quarry.catalog.Info
-	(*Ending)(nil),           // 19: quarry.catalog.Ending
-	(*Part)(nil),             // 20: quarry.catalog.Part
-	(*ExtentPage)(nil),       // 21: quarry.catalog.ExtentPage
-	(*Edit)(nil),             // 22: quarry.catalog.Edit
-	(*Move)(nil),             // 23: quarry.catalog.Move
-	(*Receipt)(nil),          // 24: quarry.catalog.Receipt
-	(*Conditions)(nil),       // 25: quarry.catalog.Conditions
-	(*Transaction)(nil),      // 26: quarry.catalog.Transaction
-	(*Relabel)(nil),          // 27: quarry.catalog.Relabel
-	(*Lease)(nil),            // 28: quarry.catalog.Lease
-	(*Hold)(nil),             // 29: quarry.catalog.Hold
-	(*UsageSample)(nil),      // 30: quarry.catalog.UsageSample
-	(*BackRef)(nil),          // 31: quarry.catalog.BackRef
-	(*Copy)(nil),             // 32: quarry.catalog.Copy
-	(*Gap)(nil),              // 33: quarry.catalog.Gap
-	(*Slab)(nil),             // 34: quarry.catalog.Slab
-	(*InventoryDigest)(nil),  // 35: quarry.catalog.InventoryDigest
-	(*NewChunk)(nil),         // 36: quarry.catalog.NewChunk
-	(*CordonedStores)(nil),   // 37: quarry.catalog.CordonedStores
-	(*SetBack)(nil),          // 38: quarry.catalog.SetBack
-	(*entry.Arrivals)(nil),   // 39: quarry.entry.Arrivals
-	(entry.Tier)(0),          // 40: quarry.entry.Tier
-	(*entry.Attributes)(nil), // 41: quarry.entry.Attributes
-	(*entry.Content)(nil),    // 42: quarry.entry.Content
-	(*entry.Extent)(nil),     // 43: quarry.entry.Extent
-	(entry.Code)(0),          // 44: quarry.entry.Code
-	(*entry.Chunk)(nil),      // 45: quarry.entry.Chunk
+	(*ServedRange)(nil),      // 18: quarry.catalog.ServedRange
+	(*Info)(nil),             // 19: quarry.catalog.Info
+	(*Ending)(nil),           // 20: quarry.catalog.Ending
+	(*Part)(nil),             // 21: quarry.catalog.Part
+	(*ExtentPage)(nil),       // 22: quarry.catalog.ExtentPage
+	(*Edit)(nil),             // 23: quarry.catalog.Edit
+	(*Move)(nil),             // 24: quarry.catalog.Move
+	(*Receipt)(nil),          // 25: quarry.catalog.Receipt
+	(*Conditions)(nil),       // 26: quarry.catalog.Conditions
+	(*Transaction)(nil),      // 27: quarry.catalog.Transaction
+	(*Relabel)(nil),          // 28: quarry.catalog.Relabel
+	(*Lease)(nil),            // 29: quarry.catalog.Lease
+	(*Hold)(nil),             // 30: quarry.catalog.Hold
+	(*UsageSample)(nil),      // 31: quarry.catalog.UsageSample
+	(*BackRef)(nil),          // 32: quarry.catalog.BackRef
+	(*Copy)(nil),             // 33: quarry.catalog.Copy
+	(*Gap)(nil),              // 34: quarry.catalog.Gap
+	(*Slab)(nil),             // 35: quarry.catalog.Slab
+	(*InventoryDigest)(nil),  // 36: quarry.catalog.InventoryDigest
+	(*NewChunk)(nil),         // 37: quarry.catalog.NewChunk
+	(*CordonedStores)(nil),   // 38: quarry.catalog.CordonedStores
+	(*SetBack)(nil),          // 39: quarry.catalog.SetBack
+	(*entry.Arrivals)(nil),   // 40: quarry.entry.Arrivals
+	(entry.Tier)(0),          // 41: quarry.entry.Tier
+	(*entry.Attributes)(nil), // 42: quarry.entry.Attributes
+	(*entry.Content)(nil),    // 43: quarry.entry.Content
+	(*entry.Extent)(nil),     // 44: quarry.entry.Extent
+	(entry.Code)(0),          // 45: quarry.entry.Code
+	(*entry.Chunk)(nil),      // 46: quarry.entry.Chunk
 }
 var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	11, // 0: quarry.catalog.Summary.rule_walk:type_name -> quarry.catalog.RuleWalk
-	39, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
-	38, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
+	40, // 1: quarry.catalog.Summary.repack_switches:type_name -> quarry.entry.Arrivals
+	39, // 2: quarry.catalog.Summary.set_back:type_name -> quarry.catalog.SetBack
 	10, // 3: quarry.catalog.Summary.barriers:type_name -> quarry.catalog.Barrier
 	9,  // 4: quarry.catalog.Summary.backups:type_name -> quarry.catalog.Backup
 	7,  // 5: quarry.catalog.Summary.feed:type_name -> quarry.catalog.Feed
@@ -4067,43 +4136,44 @@ var file_internal_metadata_catalog_records_proto_depIdxs = []int32{
 	4,  // 7: quarry.catalog.Usage.trash_bytes:type_name -> quarry.catalog.Sum
 	4,  // 8: quarry.catalog.Usage.upload_bytes:type_name -> quarry.catalog.Sum
 	6,  // 9: quarry.catalog.FullBuckets.buckets:type_name -> quarry.catalog.FullBucket
-	18, // 10: quarry.catalog.Departure.info:type_name -> quarry.catalog.Info
+	19, // 10: quarry.catalog.Departure.info:type_name -> quarry.catalog.Info
 	12, // 11: quarry.catalog.RuleWalk.mending:type_name -> quarry.catalog.Mending
 	13, // 12: quarry.catalog.Binding.pointer:type_name -> quarry.catalog.Pointer
 	14, // 13: quarry.catalog.Binding.previous_shards:type_name -> quarry.catalog.PreviousShard
 	16, // 14: quarry.catalog.Binding.earlier_reads:type_name -> quarry.catalog.EarlierRead
 	17, // 15: quarry.catalog.EarlierRead.served:type_name -> quarry.catalog.Served
-	40, // 16: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
-	41, // 17: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
-	42, // 18: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
-	41, // 19: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
-	39, // 20: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
-	43, // 21: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
-	23, // 22: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
-	18, // 23: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
-	39, // 24: quarry.catalog.Receipt.refused:type_name -> quarry.entry.Arrivals
-	13, // 25: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
-	25, // 26: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
-	13, // 27: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
-	27, // 28: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
-	41, // 29: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
-	40, // 30: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
-	39, // 31: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
-	44, // 32: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
-	30, // 33: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
-	0,  // 34: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
-	1,  // 35: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
-	32, // 36: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
-	32, // 37: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
-	33, // 38: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
-	44, // 39: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
-	32, // 40: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
-	45, // 41: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
-	42, // [42:42] is the sub-list for method output_type
-	42, // [42:42] is the sub-list for method input_type
-	42, // [42:42] is the sub-list for extension type_name
-	42, // [42:42] is the sub-list for extension extendee
-	0,  // [0:42] is the sub-list for field type_name
+	18, // 16: quarry.catalog.Served.ranges:type_name -> quarry.catalog.ServedRange
+	41, // 17: quarry.catalog.Info.tier:type_name -> quarry.entry.Tier
+	42, // 18: quarry.catalog.Info.attributes:type_name -> quarry.entry.Attributes
+	43, // 19: quarry.catalog.Info.before_appends:type_name -> quarry.entry.Content
+	42, // 20: quarry.catalog.Part.attributes:type_name -> quarry.entry.Attributes
+	40, // 21: quarry.catalog.Part.writes:type_name -> quarry.entry.Arrivals
+	44, // 22: quarry.catalog.ExtentPage.extents:type_name -> quarry.entry.Extent
+	24, // 23: quarry.catalog.Edit.moves:type_name -> quarry.catalog.Move
+	19, // 24: quarry.catalog.Receipt.info:type_name -> quarry.catalog.Info
+	40, // 25: quarry.catalog.Receipt.refused:type_name -> quarry.entry.Arrivals
+	13, // 26: quarry.catalog.Transaction.source:type_name -> quarry.catalog.Pointer
+	26, // 27: quarry.catalog.Transaction.conditions:type_name -> quarry.catalog.Conditions
+	13, // 28: quarry.catalog.Transaction.replaced:type_name -> quarry.catalog.Pointer
+	28, // 29: quarry.catalog.Transaction.relabel:type_name -> quarry.catalog.Relabel
+	42, // 30: quarry.catalog.Relabel.attributes:type_name -> quarry.entry.Attributes
+	41, // 31: quarry.catalog.Relabel.tier:type_name -> quarry.entry.Tier
+	40, // 32: quarry.catalog.Relabel.writes:type_name -> quarry.entry.Arrivals
+	45, // 33: quarry.catalog.Hold.code:type_name -> quarry.entry.Code
+	31, // 34: quarry.catalog.Hold.usage_sample:type_name -> quarry.catalog.UsageSample
+	0,  // 35: quarry.catalog.Slab.kind:type_name -> quarry.catalog.SlabKind
+	1,  // 36: quarry.catalog.Slab.state:type_name -> quarry.catalog.SlabState
+	33, // 37: quarry.catalog.Slab.copies:type_name -> quarry.catalog.Copy
+	33, // 38: quarry.catalog.Slab.pending:type_name -> quarry.catalog.Copy
+	34, // 39: quarry.catalog.Slab.gaps:type_name -> quarry.catalog.Gap
+	45, // 40: quarry.catalog.Slab.code:type_name -> quarry.entry.Code
+	33, // 41: quarry.catalog.Slab.kept:type_name -> quarry.catalog.Copy
+	46, // 42: quarry.catalog.NewChunk.chunk:type_name -> quarry.entry.Chunk
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_records_proto_init() }
@@ -4111,15 +4181,15 @@ func file_internal_metadata_catalog_records_proto_init() {
 	if File_internal_metadata_catalog_records_proto != nil {
 		return
 	}
-	file_internal_metadata_catalog_records_proto_msgTypes[23].OneofWrappers = []any{}
-	file_internal_metadata_catalog_records_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_metadata_catalog_records_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_records_proto_rawDesc), len(file_internal_metadata_catalog_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
