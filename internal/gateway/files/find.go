@@ -123,6 +123,10 @@ func (f *finder) find(ctx context.Context, fileQuery *catalog.FileQuery, ask ask
 			v.needs(entry.Slabs(v.first.Extents))
 			err = v.memory.Grow(ctx, layoutBytes(v.first.Extents))
 		}
+		if err == nil { // The answer may show that this machine has been paused since the key was checked.
+			f.meta.Hear(v.first.Now)
+			err = keyring.From(ctx).Check(ctx)
+		}
 		if r.target.Pointer == nil {
 			earlierReads = v.first.GetResult().GetEarlierReads()
 		}

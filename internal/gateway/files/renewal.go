@@ -98,6 +98,7 @@ func (ro *router) recall(ctx context.Context, asked *catalog.Recall, term *meta.
 
 // recallIn gives a Recall the times of a term, and commits it in one shard.
 func (ro *router) recallIn(ctx context.Context, shard uint32, asked *catalog.Recall, term *meta.Term) (*catalog.Result, error) {
+	term.Bound(0) // It changes no file.
 	for {
 		recall, times := asked.CloneVT(), term.Times(shard)
 		if recall.Deadline = times.Deadline; recall.Attempt != nil {

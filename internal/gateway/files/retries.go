@@ -27,8 +27,8 @@ var retries = map[catalog.Outcome]func(*committer, context.Context, *group) erro
 	catalog.Outcome_OUTCOME_FENCED:                (*committer).stageAgain,
 	catalog.Outcome_OUTCOME_UNAUDITED:             (*committer).announce,
 	catalog.Outcome_OUTCOME_SUPERSEDED:            (*committer).reconsider,
+	catalog.Outcome_OUTCOME_TOO_LATE:              (*committer).reconsider,
 	// Only a write by itself comes to the rest.
-	catalog.Outcome_OUTCOME_TOO_LATE:     (*committer).reconsider,
 	catalog.Outcome_OUTCOME_LEAVES_TRASH: (*committer).leaveTrash,
 	catalog.Outcome_OUTCOME_CHECK_COPIES: func(c *committer, ctx context.Context, g *group) error {
 		return c.checkAgain(ctx, g.writes[0], g.redirect.DemandedCheck)
@@ -78,7 +78,7 @@ func (*committer) reconsider(ctx context.Context, g *group) error {
 		// A put that yields is placed before a change that has been answered. Its receipt would tell a
 		// repeat that it came after that, and its conditions would be checked against a later state.
 		w.result.MayYield = w.result.MayYield && w.request.IdempotencyKey == "" && !w.request.Conditions.Any()
-		err := w.term.Reconsider(ctx, w.result)
+		err := w.reconsider(ctx, w.result)
 		if err != nil {
 			w.conclude(nil, err)
 		}

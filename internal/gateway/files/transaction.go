@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"fmt"
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
@@ -13,13 +14,13 @@ import (
 // transact coordinates the two-phase commit of a link or a rename, as catalog/transaction.go
 // lays out. It never waits while it holds a lock, so two cannot deadlock: one that
 // is blocked gives up, and its request starts over.
-func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Result, race *race) (*catalog.Result, error) {
+func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Result, race *race) (result *catalog.Result, err error) {
 	t := begun.Transaction
 	held, began := &catalog.Blocker{Transaction: t.Id, Name: t.Destination}, c.rt.Elapsed()
 	defer func() {
 		w.patience = max(w.patience, 2*(c.rt.Elapsed()-began))
 		// If this fails, whoever meets the transaction next finishes it.
-		_ = c.meta.Finish(context.WithoutCancel(ctx), held)
+		w.tidied = c.meta.Finish(context.WithoutCancel(ctx), held) == nil && err == nil && result.Outcome == catalog.Outcome_OUTCOME_DONE
 	}()
 
 	if !w.goesOn(ctx, begun) {
@@ -89,7 +90,7 @@ func (c *committer) transact(ctx context.Context, w *write, begun *catalog.Resul
 	if decide.Unmet && w.terms != 0 {
 		decide.Found = replaced
 	}
-	result, err := c.decide(ctx, w, decide)
+	result, err = c.decide(ctx, w, decide)
 	if err == nil && result.Outcome == catalog.Outcome_OUTCOME_DONE {
 		race.end() // Nobody need wait while it tidies up.
 	}
@@ -116,6 +117,7 @@ func (c *committer) decide(ctx context.Context, w *write, wanted *catalog.Decide
 		if err := w.request.sender.Check(ctx); err != nil {
 			return nil, err
 		}
+		w.boundByKey()
 		decide, times := wanted.CloneVT(), w.term.Times(shard)
 		decide.HeardAt, decide.Age, decide.Timing = times.HeardAt, times.Age, times.Timing
 		decide.Deadline, decide.BeganAt, decide.AwaitedAt = times.Deadline, times.BeganAt, times.AwaitedAt
@@ -143,4 +145,18 @@ func (w *write) giveWay(id uint64, blocker *catalog.Blocker, took time.Duration)
 	if !w.gaveWay { // Its lost attempt and the other's turn must not use up its time.
 		w.gaveWay, w.route.deadline = true, w.route.deadline+min(2*took, retryTimeout)
 	}
+}
+
+// awaitTidying is for a link or a rename that has been made, perhaps by an attempt that then died. It finishes
+// the transaction if that still locks the new name, since no feed names a file that it has replaced until then.
+func (c *committer) awaitTidying(ctx context.Context, name string) error {
+	shard, query := entry.ShardOfName(name, c.meta.Shards()), (&catalog.FileQuery{Target: &catalog.Target{Name: name}}).Query()
+	answer, err := c.meta.Ask(ctx, shard, query)
+	if err == nil && answer.Outcome() == catalog.Outcome_OUTCOME_BLOCKED {
+		err = c.meta.Unblock(ctx, answer.Result.Blocker)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %s", ErrUncertain, err.Error())
+	}
+	return nil
 }

@@ -2,6 +2,7 @@ package files
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"sync"
@@ -45,6 +46,10 @@ type write struct {
 	uncertain bool
 	// unshared is set if its only command went through the stager, and has made the change. No other goroutine can then still read it.
 	unshared bool
+	// lapses counts the attempts that were refused for the bound of their key.
+	lapses uint8
+	// tidied is set once its own transaction has committed, and has been finished.
+	tidied bool
 	// gaveWay is set once it has let another transaction go first.
 	gaveWay bool
 	// leavesTrash is set once a shard has asked for the sender's right to that.
@@ -93,6 +98,7 @@ func (w *write) Command(shard uint32, room *appends.Room) *catalog.Command {
 	if w.note != nil {
 		return &catalog.Command{Kind: &catalog.Command_Remember{Remember: w.note}}
 	}
+	w.boundByKey()
 	r, times := w.request, w.term.TimesAt(shard, room.Now, &room.Timing)
 	if time.Duration(times.Age) > sender.LongestStall && r.sender.Revocation() != nil {
 		times.Deadline = 1 // Its key has ended while it waited for the stores or its turn. The shard refuses it, unless it is a repeat.
@@ -158,6 +164,29 @@ func (w *write) takeReply() {
 		w.replied = false
 		w.result, w.failure = w.take(w.reply)
 	}
+}
+
+// boundByKey has the shard refuse a command once its key would have to be checked again. So no key outlives its end in
+// a command that is held up, or in a gateway whose clocks have stood still. A shard that has refused two bounds, each fresh
+// from the root group, has a clock that disagrees with the others'. Then the gateway's check must do.
+func (w *write) boundByKey() {
+	const mostLapses = 2
+	if w.term.Bound(0); w.lapses < mostLapses {
+		w.term.Bound(w.request.sender.ValidUntil())
+	}
+}
+
+// mayRetryInBatch is true of a late write that may not be late after all.
+func (w *write) mayRetryInBatch() bool {
+	return w.result.RepeatRefused || w.result.Outcome == catalog.Outcome_OUTCOME_TOO_LATE && w.term.Bounded()
+}
+
+// reconsider returns nil if a write that a shard has found late is to be sent again.
+func (w *write) reconsider(ctx context.Context, refused *catalog.Result) error {
+	if refused.Outcome == catalog.Outcome_OUTCOME_TOO_LATE && w.term.Bounded() {
+		w.lapses++
+	}
+	return w.term.Reconsider(ctx, refused)
 }
 
 func (w *write) hasLanded() bool {

@@ -81,6 +81,9 @@ func (x *exchange) ingestBulk() error {
 }
 
 func (x *exchange) ingest(protocol *ingest.Protocol) error {
+	if err := x.Keys.AwaitTime(x.ctx); err != nil {
+		return err
+	}
 	request := &ingest.Request{
 		Protocol: protocol, Bucket: x.name, Template: x.query.Get("key"), ContentType: x.r.Header.Get("Content-Type"), Arrival: x.Keys.ClusterTime(),
 		Verify: x.digests.Verify, Reserve: func(bytes int64) error { return httpserver.Reserve(x.r, bytes) },

@@ -109,6 +109,11 @@ func (x *exchange) signatureInHeaders() (*signature, error) {
 	if date := httpheader.ParseTime(x.header("Date")); date != nil && !x.has("X-Amz-Date") {
 		signed, err = *date, nil
 	}
+	if err == nil && time.Since(signed).Abs() > clockSkew {
+		if err := x.Keys.AwaitTime(x.r.Context()); err != nil {
+			return nil, err
+		}
+	}
 	switch {
 	case err != nil:
 		return nil, accessDenied("the request needs a well-formed x-amz-date")
@@ -128,6 +133,9 @@ func (x *exchange) signatureInQuery() (*signature, error) {
 	x.query.Del("X-Amz-Signature")
 	signed, dateErr := time.Parse(stampLayout, s.stamp)
 	seconds, lifeErr := parseNumber("X-Amz-Expires", x.query.Get("X-Amz-Expires"))
+	if err := x.Keys.AwaitTime(x.r.Context()); err != nil {
+		return nil, err
+	}
 	switch life := time.Duration(seconds) * time.Second; {
 	case x.query.Get("X-Amz-Algorithm") != signatureAlgorithm || dateErr != nil || lifeErr != nil || seconds > int64(longestPresigned/time.Second):
 		return nil, badRequest(code, "a presigned URL needs X-Amz-Algorithm=%s, X-Amz-Date, and X-Amz-Expires of up to a week", signatureAlgorithm)
@@ -136,6 +144,9 @@ func (x *exchange) signatureInQuery() (*signature, error) {
 			"X-Amz-Expires", seconds, "Expires", signed.Add(life).Format(time.RFC3339), "ServerTime", serverTime(x.Keys.Now()))
 	case signed.Sub(x.Keys.Now()) > clockSkew:
 		return nil, withFields(accessDenied("Request is not valid yet"), "ServerTime", serverTime(x.Keys.Now()))
+	}
+	if err := x.Keys.Passed(signed.Add(time.Duration(seconds)*time.Second+1), errExpiredURL); err != nil { // The time may be in doubt.
+		return nil, err
 	}
 	if slices.Contains(strings.Split(x.query.Get("X-Amz-SignedHeaders"), ";"), "x-amz-content-sha256") {
 		s.payload = x.header("X-Amz-Content-Sha256")

@@ -4,6 +4,7 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
+	"math"
 	"net/http"
 	"slices"
 	"strings"
@@ -18,6 +19,9 @@ import (
 // signatureV2 reads the signature of such a URL, and moves back the headers that its signer has hoisted into it.
 func (x *exchange) signatureV2() (*signature, error) {
 	s := &signature{accessKey: x.query.Get("AWSAccessKeyId"), stamp: x.query.Get("Expires"), last: x.query.Get("Signature"), payload: unsignedPayload}
+	if err := x.Keys.AwaitTime(x.r.Context()); err != nil {
+		return nil, err
+	}
 	expires, err := parseNumber("Expires", s.stamp)
 	switch {
 	case s.accessKey == "" || s.last == "" || err != nil:
@@ -26,6 +30,9 @@ func (x *exchange) signatureV2() (*signature, error) {
 		return nil, errOldSignature
 	case x.Keys.Now().Unix() > expires:
 		return nil, withFields(errExpiredURL, "Expires", time.Unix(expires, 0).UTC().Format(time.RFC3339), "ServerTime", serverTime(x.Keys.Now()))
+	}
+	if err := x.Keys.Passed(time.Unix(min(expires, math.MaxUint32)+1, 0), errExpiredURL); err != nil { // The time may be in doubt.
+		return nil, err
 	}
 	for _, parameter := range []string{"AWSAccessKeyId", "Expires", "Signature"} {
 		x.query.Del(parameter)

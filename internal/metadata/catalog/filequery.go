@@ -14,6 +14,7 @@ func (v *View) queryFile(q *FileQuery) *Answer {
 // queryFileWithin cuts the answer short once its extents take so many bytes. If it had to, whole is false.
 func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) {
 	a, e := v.find(q)
+	a.Now = v.now
 	a.Result.EarlierReads = v.names.earlierReads(q.GetTarget())
 	if e == nil {
 		if q.GetTarget().GetOrigin() != 0 && a.Ending == nil {
@@ -24,7 +25,7 @@ func (v *View) queryFileWithin(q *FileQuery, bytes int) (a *Answer, whole bool) 
 	layout := layoutPage{View: v, entry: e, answer: a, room: min(int(q.Limit), MaxPage), bytes: bytes, listsSlabs: q.Detail}
 	layout.fill()
 	if q.Detail {
-		a.Entry, a.Now, a.Indexed = e, v.now, v.rules.indexes(e)
+		a.Entry, a.Indexed = e, v.rules.indexes(e)
 		for _, slab := range layout.slabs {
 			hold := v.holds.records.load(v.r, slab) // The table would grow with each page of a scan.
 			if hold != nil {

@@ -5,15 +5,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
+	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
 )
 
 // A key expires by Ring.Now, as a signed URL does. It stays in the roster, so that its user is told why it has stopped.
 
-var errExpired = &endedError{"the key has expired"}
+var (
+	errExpired     = &endedError{"the key has expired"}
+	errTimeUnknown = errors.New("the gateway cannot tell the time until a shard has answered")
+)
 
 // ExpiryOf is Key.Expiry for a key's record.
 func ExpiryOf(record *roster.Key) time.Time {
@@ -26,14 +31,52 @@ func ExpiryOf(record *roster.Key) time.Time {
 // Expiry returns the zero time for a key that has none.
 func (k *Key) Expiry() time.Time { return k.expiry }
 
-// Now is the time by which access ends: the later of the gateway's clock, which may be
-// slow, and the shards' time, which it counts on from their answers and so may lose in a suspension.
+// Now is the time by which access ends. It is the shards', so neither a fast nor a slow clock of the gateway moves it.
 func (r *Ring) Now() time.Time {
-	own, shards := r.rt.Now(), r.root.ShardTime()
-	if shards.After(own) {
+	cluster, shards := r.root.ClusterTime(), r.root.ShardTime()
+	if shards.After(cluster) {
 		return shards
 	}
-	return own
+	return cluster
+}
+
+// Passed returns ended from an expiry on, and another error while the gateway cannot tell. The zero time never passes.
+func (r *Ring) Passed(expiry time.Time, ended error) error {
+	if expiry.IsZero() {
+		return nil
+	}
+	switch leap, known := r.root.Leap(); {
+	case !known:
+		return errTimeUnknown
+	case !r.Now().Before(expiry):
+		return ended
+	case leap > time.Second && !r.Now().Add(leap).Before(expiry):
+		return errTimeUnknown
+	}
+	return nil
+}
+
+// AwaitTime is for a request that needs the time. A gateway that has just started has only its own, which may be wrong.
+func (r *Ring) AwaitTime(ctx context.Context) error {
+	const patience, pause = 5 * time.Second, 10 * time.Millisecond
+	for waited := time.Duration(0); ; waited += pause {
+		if _, known := r.root.Leap(); known {
+			return nil
+		} else if waited >= patience || !task.Sleep(ctx, r.rt, pause) {
+			return errTimeUnknown
+		}
+	}
+}
+
+// ValidUntil returns the time of the shards from which the key must be checked again, or zero if there is none.
+func (k *Key) ValidUntil() (unixNanos int64) {
+	if !k.isListed() {
+		return 0
+	}
+	if unixNanos = k.ring.trust.untilByShards.Load(); !k.expiry.IsZero() {
+		return min(cmp.Or(unixNanos, math.MaxInt64), k.expiry.UnixNano())
+	}
+	return unixNanos
 }
 
 // ClusterTime is the time for all but the end of access. A fast clock of the gateway does not move it.
@@ -43,15 +86,11 @@ func (r *Ring) hasPassedForAll(expiry time.Time) bool {
 	return !expiry.IsZero() && !r.ClusterTime().Before(expiry)
 }
 
-func (r *Ring) hasPassed(expiry time.Time) bool {
-	return !expiry.IsZero() && !r.Now().Before(expiry)
-}
-
 func (k *Key) expiration() error {
-	if k != nil && k.ring.hasPassed(k.expiry) {
-		return errExpired
+	if k == nil {
+		return nil
 	}
-	return nil
+	return k.ring.Passed(k.expiry, errExpired)
 }
 
 // bound returns the expiry that a key or a URL gets if this key makes it. Zero is never.
@@ -64,6 +103,9 @@ func (k *Key) bound(wanted time.Time) time.Time {
 
 // makeRoom revokes the key that expired first, so that short-lived ones cannot fill the roster.
 func (r *Ring) makeRoom(ctx context.Context, full *roster.Roster) error {
+	if err := r.AwaitTime(ctx); err != nil {
+		return err
+	}
 	expired := slices.DeleteFunc(slices.Clone(full.Keys), func(k *roster.Key) bool { return !r.hasPassedForAll(ExpiryOf(k)) })
 	if len(expired) == 0 {
 		return fmt.Errorf("%w: a cluster has at most %d keys; revoke some", ErrInvalid, roster.MaxKeys)

@@ -42,6 +42,9 @@ type Scope struct {
 func (r *Ring) Create(ctx context.Context, idempotencyKey, name string, scope Scope) (*roster.Key, *Key, error) {
 	record := &roster.Key{Name: name, Right: roster.Right(scope.Right), Buckets: slices.Compact(slices.Sorted(slices.Values(scope.Buckets))), Prefix: scope.Prefix}
 	if expiry := From(ctx).bound(scope.Expiry); !expiry.IsZero() {
+		if err := r.AwaitTime(ctx); err != nil {
+			return nil, nil, err
+		}
 		record.ExpiresAt = max(expiry.Unix(), 1) // The start of 1970 must not turn into never.
 	}
 	if err := validate(record); err != nil {

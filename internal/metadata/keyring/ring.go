@@ -18,6 +18,8 @@ type Root interface {
 	CachedRoster() *roster.Roster
 	ShardTime() time.Time
 	ClusterTime() time.Time
+	Heard() int64
+	Leap() (leap time.Duration, known bool)
 	RefreshRoster(context.Context) (*roster.Roster, error)
 	ChangeRosterOnce(context.Context, *roster.Command) (*roster.Roster, *roster.Receipt, error)
 }

@@ -38,6 +38,10 @@ func (l *link) ShardTime() time.Time { return l.shardTime }
 
 func (l *link) ClusterTime() time.Time { return l.rt.Now().Add(-l.ahead) }
 
+func (*link) Heard() int64 { return 0 }
+
+func (*link) Leap() (time.Duration, bool) { return 0, true }
+
 func (l *link) CachedRoster() *roster.Roster { return l.copy }
 
 func (l *link) RefreshRoster(ctx context.Context) (*roster.Roster, error) {

@@ -1,6 +1,7 @@
 package keyring
 
 import (
+	"cmp"
 	"context"
 	"crypto/hmac"
 	"crypto/sha256"
@@ -56,6 +57,9 @@ func (r *Ring) share(lender *Key, prefix, length string, life time.Duration) (ti
 	if err := lender.AllowFile(Read, prefix); err != nil {
 		return "", time.Time{}, err
 	}
+	if _, known := r.root.Leap(); !known {
+		return "", time.Time{}, errTimeUnknown
+	}
 	expiry = lender.bound(time.Unix(r.ClusterTime().Add(life+time.Second-1).Unix(), 0))
 	return r.sign(lender, prefix, length, expiry.Unix()), expiry, nil
 }
@@ -89,10 +93,7 @@ func (r *Ring) ByTicket(ctx context.Context, ticket, name string) (*Key, error) 
 	}
 	// Its readers have a share of their own, so that a crowd of viewers cannot hold up the recorder.
 	key := lend("shared by "+string(lender.FlowKey()), prefix, &loan{lender: lender, confirm: lender.Check, ended: func() error {
-		if !r.Now().Before(time.Unix(expiry, 0)) {
-			return errExpiredTicket
-		}
-		return lender.Revocation()
+		return cmp.Or(r.Passed(time.Unix(expiry, 0), errExpiredTicket), lender.Revocation())
 	}})
 	if length == wholeName {
 		key.loan.ending = entry.EndOfName

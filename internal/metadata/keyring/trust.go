@@ -38,6 +38,8 @@ type trust struct {
 	root     Root
 	until    atomic.Int64
 	renewing atomic.Bool
+	// untilByShards is until on the shards' clocks, or zero. Those go on while this machine is paused.
+	untilByShards atomic.Int64
 	// overdueAt is when the oldest question that the root group has not answered becomes overdue, or zero.
 	overdueAt atomic.Int64
 	renewals  *task.Batcher[*renewal]
@@ -57,6 +59,9 @@ func newTrust(rt task.Runtime, root Root) *trust {
 
 // holds never blocks. It renews in the background, well before it has to say no.
 func (t *trust) holds() bool {
+	if until := t.untilByShards.Load(); until != 0 && t.root.Heard() > until {
+		return false
+	}
 	left := time.Duration(t.until.Load()) - t.rt.Elapsed()
 	if left > 0 && left < TrustFor-renewAfter {
 		t.renewInBackground()
@@ -108,15 +113,18 @@ func (t *trust) renew(ctx context.Context) error {
 }
 
 func (t *trust) ask(_ int, waiting []*renewal) {
-	asked := t.rt.Elapsed()
+	asked, askedByShards := t.rt.Elapsed(), t.root.ShardTime()
 	t.overdueAt.CompareAndSwap(0, int64(asked+answerWithin))
 	_, err := t.root.RefreshRoster(context.Background())
 	if now := t.rt.Elapsed(); err != nil && now-asked > pausedAfter { // A pause of this process may have used up the time.
-		asked = now
+		asked, askedByShards = now, t.root.ShardTime()
 		_, err = t.root.RefreshRoster(context.Background())
 	}
 	if err == nil {
 		t.overdueAt.Store(0)
+		if askedByShards.Unix() > 0 {
+			t.untilByShards.Store(askedByShards.Add(TrustFor).UnixNano())
+		}
 		t.until.Store(int64(asked + TrustFor))
 	}
 	t.renewing.Store(false)

@@ -63,6 +63,8 @@ type Client struct {
 	// process tells this process's Elapsed from that of all others. It is zero until Identify.
 	process atomic.Uint64
 
+	// heard is about the last time that any shard has told, and wallLead how far the wall clock was ahead of Elapsed at the last reading.
+	heard, wallLead atomic.Int64
 	// usualCommit is a moving mean of the times that commits take.
 	usualCommit atomic.Int64
 
