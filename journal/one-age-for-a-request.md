@@ -19,10 +19,10 @@ Of two renames that block each other at 600 ms a commit, the one that gives way 
 | option | verdict |
 |---|---|
 | A second command after each refusal | The first attempt can land in between, and each 404 takes two commits |
-| Record the refused attempt's arrival in the refusal's own commit | **Chosen.** `superseded` compares it like any write's, with all that this knows of clocks. The gateway only leaves out the look for its sender |
+| Record the refused attempt in the refusal's own commit | **Chosen.** `superseded` compares it like any write's, with all that this knows of clocks. The gateway only leaves out the look for its sender, and the slack of 40 ms that writes give each other: with that, 2 of 442 attempts still landed |
 
 A refusal that no shard has made (a missing bucket, a copy's missing source), or that another shard has made (a rename onto a retained file), is recorded by a `Recall` before it is answered.
 The root group keeps a refused attempt as a subject of its key's own.
 
 **Not covered.** A 429 records nothing, as it must cost less than the request. Nor does an ingest into a missing bucket, or a 400 for a damaged body.
-Two attempts that arrive within 40 ms of each other count as simultaneous, and one that a proxy holds back whole looks new.
+An attempt that a proxy holds back whole looks new.

@@ -6,7 +6,7 @@
 
 **Cause.** A write checked its key only after a body. Single and batched writes had a retry loop each.
 
-**Fix.** One loop, `committer.drive`, checks the key before each attempt, as does a rename before its decision. A write that has waited for the stores looks again when its command is made. A command that has left the gateway cannot be called back.
+**Fix.** One loop, `committer.drive`, checks the key before each attempt, as does a rename before its decision. A write that has waited for the stores looks again when its command is made. A command that has left the gateway [has a deadline](resumed-gateway-lets-ended-keys-in.md).
 
 **Tests.** `TestAKeyThatEndsWhileItsWriteWaitsChangesNothing`.
 

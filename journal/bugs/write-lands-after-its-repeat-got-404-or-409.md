@@ -6,7 +6,7 @@
 
 **Cause.** Only a 412 left a record in the shard. A missing bucket was refused without asking any.
 
-**Fix.** From version 12 on, a shard remembers when each refused attempt began, and counts that as a later write against earlier attempts with the key ([the design](../one-age-for-a-request.md#a-refusal-is-a-later-write)).
+**Fix.** From version 12 on, a shard remembers each refused attempt, and counts that as a later write against earlier attempts with the key ([the design](../one-age-for-a-request.md#a-refusal-is-a-later-write)).
 
 **Tests.** `TestNoAttemptLandsAfterItsRepeatWasRefused`, `TestAKeyCanBeUsedAgainRightAfterItsRefusal`, `TestNoDeleteOfABucketLandsAfterItsRepeatWasRefused`.
 

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/sender"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/files"
@@ -104,6 +105,24 @@ func TestAKeyCanBeUsedAgainRightAfterItsRefusal(t *testing.T) {
 			}
 			end()
 			c.Must(attemptVia(context.Background(), c, "gateway-1", request, turn%8 < 4))
+		}
+	})
+}
+
+func TestARepeatStopsAnAttemptThatCameJustBeforeIt(t *testing.T) {
+	rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		for turn := range 2 * len(passingCauses) {
+			cause := passingCauses[turn/2]
+			request, written, end := cause.begin(c, fmt.Sprint("default/turn-", turn), putText)
+			first := c.Departed()
+			c.Sleep(3 * time.Millisecond)
+			repeat := redate(c.Departed(), func(ages *sender.Ages) { ages.Least += sender.Simultaneous }) // As the HTTP server dates it.
+			err := attemptVia(repeat, c, fmt.Sprint("gateway-", 1+turn%2), request, false)
+			c.Check(errors.Is(err, cause.refusal), "turn %d: the repeat got %v", turn, err)
+			end()
+			err = attemptVia(first, c, "gateway-1", request, false)
+			c.Check(errors.Is(err, meta.ErrUnavailable) && textOf(c, written) == "", "turn %d: the first attempt got %v", turn, err)
 		}
 	})
 }

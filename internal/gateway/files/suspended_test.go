@@ -110,15 +110,16 @@ func TestASuspensionLetsNoEndedKeyIn(t *testing.T) {
 					if end == "expired" {
 						scope.Expiry = c.Keys.Now().Add(5 * time.Second)
 					}
-					_, made, err := c.Keys.Create(context.Background(), "", "test", scope)
-					c.Must(err)
-					err = acrossASuspension(c, func() {
+					var key *keyring.Key
+					err := acrossASuspension(c, func() {
 						if end == "revoked" {
-							c.Must(c.Keys.Revoke(context.Background(), "", made.ID()))
+							c.Must(c.Keys.Revoke(context.Background(), "", key.ID()))
 						}
 					}, func(g *node.Gateway) func() error {
-						key, err := g.Keys.ByToken(context.Background(), made.Token())
+						_, made, err := g.Keys.Create(context.Background(), "", "test", scope)
 						c.Must(err)
+						key = made
+						c.Must(key.Check(context.Background()))
 						return func() error { return request(keyring.With(context.Background(), key), g) }
 					})
 					c.Check(end == "never" && err == nil || errors.Is(err, keyring.ErrUnknown) && textOf(c, yieldingName) == "old", "it got %v", err)
@@ -134,9 +135,9 @@ func TestAGatewaysOwnClockEndsNoKey(t *testing.T) {
 		_, key, err := c.Keys.Create(context.Background(), "", "test", keyring.Scope{Right: keyring.Read, Expiry: c.Keys.Now().Add(time.Hour)})
 		c.Must(err)
 		c.Processes["gateway-1"].SetSkew(2 * time.Hour)
-		err = key.Check(context.Background())
+		err = key.Revocation()
 		c.Check(err != nil && !errors.Is(err, keyring.ErrUnknown), "just after its clock has leapt, the gateway says %v", err)
-		c.Until("a shard's time", time.Minute, func() bool { return key.Check(context.Background()) == nil })
+		c.Must(key.Check(context.Background()))
 	})
 }
 

@@ -2,13 +2,14 @@ package catalog
 
 import (
 	"encoding/binary"
+	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
 )
 
 // A refusal tells a client that nothing has changed. An earlier attempt with the same key may still lie in a paused gateway,
-// and must not land once the cause has gone. So a shard remembers when each refused attempt began, and counts it as a later
+// and must not land once the cause has gone. So a shard remembers each refused attempt, and counts it as a later
 // write that supersedes the earlier attempts (late.go). The key stays usable, as an attempt that begins afterwards passes.
 
 // mayPassLater is true of the refusals that reach a client, and that another attempt might not get. A failed condition binds instead (refusals.go).
@@ -23,11 +24,13 @@ func (o Outcome) mayPassLater() bool {
 	}
 }
 
+// datingError is by how much a gateway's two readings of one request's age may differ.
+const datingError = time.Millisecond
+
 // attempt is a Change, a Decide or an Attempt.
 type attempt interface {
 	awaited
 	GetBeganAt() int64
-	GetAge() int64
 }
 
 // periodKey files a key's refusals by period, because a look for a receipt ends at the first period that has one.
@@ -46,7 +49,10 @@ func (l *receiptLog) noteRefused(key []byte, a attempt) {
 		return
 	}
 	period := l.openPage().period
-	refused := l.arrival(a.GetBeganAt(), a.GetAge(), a.GetTiming()).With(l.refusedIn(key, period))
+	// No attempt that follows the answer can have begun by now. In its own gateway it counts from its first byte, as that may still retry it.
+	t := a.GetTiming()
+	refused := &entry.Arrivals{Latest: l.summary.Now, Process: t.GetProcess(), Moment: max(t.GetBegan(), t.GetAwaited()-int64(datingError))}
+	refused = refused.With(l.refusedIn(key, period))
 	l.save(l.periodKey(key, period), &Receipt{Refusal: int32(Outcome_OUTCOME_SUPERSEDED), Refused: refused})
 	l.summary.LatestRefusal = max(l.summary.LatestRefusal, l.latestTime())
 }

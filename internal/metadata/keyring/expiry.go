@@ -20,6 +20,9 @@ var (
 	errTimeUnknown = errors.New("the gateway cannot tell the time until a shard has answered")
 )
 
+// A wall clock that has leapt by less than leastLeap is not worth a question.
+const leastLeap = time.Second
+
 // ExpiryOf is Key.Expiry for a key's record.
 func ExpiryOf(record *roster.Key) time.Time {
 	if record.ExpiresAt == 0 {
@@ -50,22 +53,37 @@ func (r *Ring) Passed(expiry time.Time, ended error) error {
 		return errTimeUnknown
 	case !r.Now().Before(expiry):
 		return ended
-	case leap > time.Second && !r.Now().Add(leap).Before(expiry):
+	case leap > leastLeap && !r.Now().Add(leap).Before(expiry):
 		return errTimeUnknown
 	}
 	return nil
 }
 
-// AwaitTime is for a request that needs the time. A gateway that has just started has only its own, which may be wrong.
+// AwaitTime is for a request that needs the time. It asks a shard if the gateway has just started, or its clock has leapt.
 func (r *Ring) AwaitTime(ctx context.Context) error {
-	const patience, pause = 5 * time.Second, 10 * time.Millisecond
-	for waited := time.Duration(0); ; waited += pause {
-		if _, known := r.root.Leap(); known {
+	const patience, oneTry, pause = 5 * time.Second, time.Second, 10 * time.Millisecond
+	for began := r.rt.Elapsed(); ; task.Sleep(ctx, r.rt, pause) {
+		leap, known := r.root.Leap()
+		switch over := ctx.Err() != nil || r.rt.Elapsed()-began > patience; {
+		case known && (over || leap <= leastLeap):
 			return nil
-		} else if waited >= patience || !task.Sleep(ctx, r.rt, pause) {
+		case over:
 			return errTimeUnknown
+		case r.askingTime.CompareAndSwap(false, true):
+			try, cancel := r.rt.WithTimeout(ctx, oneTry)
+			r.root.AskTime(try)
+			cancel()
+			r.askingTime.Store(false)
 		}
 	}
+}
+
+// withTime judges again once it has asked for the time, if that was in doubt.
+func (r *Ring) withTime(ctx context.Context, judge func() error) error {
+	if err := judge(); !errors.Is(err, errTimeUnknown) {
+		return err
+	}
+	return cmp.Or(r.AwaitTime(ctx), judge())
 }
 
 // ValidUntil returns the time of the shards from which the key must be checked again, or zero if there is none.

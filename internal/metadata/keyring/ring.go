@@ -19,6 +19,7 @@ type Root interface {
 	ShardTime() time.Time
 	ClusterTime() time.Time
 	Heard() int64
+	AskTime(context.Context)
 	Leap() (leap time.Duration, known bool)
 	RefreshRoster(context.Context) (*roster.Roster, error)
 	ChangeRosterOnce(context.Context, *roster.Command) (*roster.Roster, *roster.Receipt, error)
@@ -36,9 +37,11 @@ type Ring struct {
 	secrets   config.Secrets
 	authority *Key
 
-	trust    *trust
-	indexing sync.Mutex
-	index    atomic.Pointer[index]
+	trust *trust
+	// askingTime lets one request at a time ask for it.
+	askingTime atomic.Bool
+	indexing   sync.Mutex
+	index      atomic.Pointer[index]
 	// ended has the ids of versions that the roster may still list.
 	ended sync.Map
 }
@@ -150,7 +153,7 @@ func (r *Ring) byID(ctx context.Context, id string) (*Key, error) {
 func (r *Ring) find(ctx context.Context, id string) (*Key, error) {
 	if r.trust.holds() {
 		if key := r.current().byID[id]; key != nil {
-			return key, key.expiration()
+			return key, r.withTime(ctx, key.expiration)
 		}
 	}
 	// The key may have been made a moment ago, through another gateway.
@@ -158,7 +161,7 @@ func (r *Ring) find(ctx context.Context, id string) (*Key, error) {
 		return nil, err
 	}
 	if key := r.current().byID[id]; key != nil {
-		return key, key.expiration()
+		return key, r.withTime(ctx, key.expiration)
 	}
 	return nil, ErrUnknown
 }

@@ -38,6 +38,8 @@ func (l *link) ShardTime() time.Time { return l.shardTime }
 
 func (l *link) ClusterTime() time.Time { return l.rt.Now().Add(-l.ahead) }
 
+func (*link) AskTime(context.Context) {}
+
 func (*link) Heard() int64 { return 0 }
 
 func (*link) Leap() (time.Duration, bool) { return 0, true }

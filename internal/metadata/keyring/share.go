@@ -98,5 +98,5 @@ func (r *Ring) ByTicket(ctx context.Context, ticket, name string) (*Key, error) 
 	if length == wholeName {
 		key.loan.ending = entry.EndOfName
 	}
-	return key, key.Revocation()
+	return key, r.withTime(ctx, key.Revocation)
 }
