@@ -63,7 +63,8 @@ type Client struct {
 	// retrySlots is the semaphore of maxConcurrentRetries.
 	retrySlots chan struct{}
 	// now tells how old an idempotency key is.
-	now func() time.Time
+	now   func() time.Time
+	clock *clock
 	// batchBytes is how much of a batch goes into one request. It never passes batchCeiling, which a proxy's refusal lowers.
 	batchBytes, batchCeiling *atomic.Int64
 	// bodyPatience is what the last attempt that had a body has left for the next: see [sentBody]. A Shipper's repeats are requests of their own.
@@ -94,7 +95,9 @@ func New(cluster Cluster, options Options) (*Client, error) {
 			DisableCompression:  true,
 		}
 	}
-	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries), now: time.Now}
+	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries)}
+	c.clock = &clock{leads: map[int]time.Duration{}}
+	c.now = c.clock.now
 	c.batchBytes, c.batchCeiling, c.bodyPatience = new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)
 	c.aliveSinceStall = new(atomic.Bool)
 	c.batchBytes.Store(maxBatchBytes)

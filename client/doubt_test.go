@@ -134,3 +134,25 @@ func TestAFollowerThatResumesTooLateDoesNotEndAsAWholeOne(t *testing.T) {
 		t.Errorf("it ended with %v", err)
 	}
 }
+
+// The client's own clocks show nothing of the quarter of an hour.
+func TestARepeatAfterAPauseOfTheMachineIsNamed(t *testing.T) {
+	t.Parallel()
+	for pause, wanted := range map[time.Duration]error{time.Minute: nil, 15 * time.Minute: client.ErrUnknownOutcome} {
+		later := func(w http.ResponseWriter, r *http.Request) {
+			w.Header().Set("Date", time.Now().Add(pause).UTC().Format(http.TimeFormat))
+			accept(w, r)
+		}
+		missesTheAnswer := func(w http.ResponseWriter, r *http.Request) {
+			_, _ = io.Copy(io.Discard, r.Body)
+			hangUp(w, r)
+		}
+		gateway := script(t, accept, missesTheAnswer, later, later)
+		file := connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{}).File("default", "a")
+		must(file.Append(t.Context(), []byte("one\n")))
+		if _, err := file.Append(t.Context(), []byte("two\n")); !errors.Is(err, wanted) {
+			t.Errorf("after %v: %v", pause, err)
+		}
+		must(file.Append(t.Context(), []byte("three\n")))
+	}
+}

@@ -139,6 +139,9 @@ func (c *Client) attempt(parent context.Context, gateway *balance.Gateway, r *re
 	}
 	d := &departure{now: c.now, earlier: r.doubt}
 	result := c.exchange(parent, gateway, r, d)
+	if result.response != nil {
+		c.clock.hear(gateway.Number, result.response)
+	}
 	// The transport itself repeats a request without a body, if a connection that was in use breaks.
 	result.inDoubt, result.sentAt = result.inDoubt || d.connections.Load() > 1, d.sentAt()
 	return result

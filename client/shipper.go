@@ -65,7 +65,7 @@ type shipment struct {
 
 // Shipper returns a new Shipper, for files of this client.
 func (c *Client) Shipper() *Shipper {
-	return &Shipper{client: c.withoutRepeats(), now: time.Now, ends: map[string]fileEnd{}}
+	return &Shipper{client: c.withoutRepeats(), now: c.now, ends: map[string]fileEnd{}}
 }
 
 // withoutRepeats returns a client that leaves it to its owner to make a failed request again.
