@@ -1546,7 +1546,7 @@ type Answer struct {
 	Overdue int64 `protobuf:"varint,19,opt,name=overdue,proto3" json:"overdue,omitempty"`
 	// The same for the next staged bytes of the files at its head, which are due anew after each window. It needs protocol.StagedLateness.
 	StagedOverdue int64 `protobuf:"varint,1232,opt,name=staged_overdue,json=stagedOverdue,proto3" json:"staged_overdue,omitempty"`
-	// To a FileQuery with detail, and to a query for the summary: the shard's time.
+	// To a FileQuery, and to a query for the summary: the shard's time.
 	Now int64 `protobuf:"varint,20,opt,name=now,proto3" json:"now,omitempty"`
 	// To a FileQuery with detail: repacks are to index the file's lines. It needs protocol.LineIndexes.
 	Indexed     bool      `protobuf:"varint,1340,opt,name=indexed,proto3" json:"indexed,omitempty"`
