@@ -48,7 +48,7 @@ func KeptInDoubt(ctx context.Context, c *client.Client) (names []string, _ error
 				for i, file := range files {
 					wanted[i].FileID, wanted[i].SkipBytes = file.FileID, true
 				}
-				group.Go(func() error { return c.Export(ctx, wanted, note) })
+				group.Go(func() error { return c.ExportAll(ctx, wanted, note) })
 			}
 			after = page.Next
 		}
