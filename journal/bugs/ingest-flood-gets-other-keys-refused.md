@@ -12,6 +12,8 @@
 
 **Fix.** A KiB of records counts as a write, and the shedder is asked before the body is read. Decoding holds one of `decoding_cores`, and gives it up every 10 ms. So does the decompression of any body. An equal share is one of all that is under way.
 
+**Left.** In the outside test the flood now has 75 % of its requests refused, and the steady key 0.7 %, mostly as a flood begins. Its median wait still rises from 14 ms to between 40 and 100.
+
 **Tests.** `TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot`, `TestLongWorkGivesItsCoreUpByTheClock`, `TestABodyIsDecodedOnACoreThatItGivesUpToWaitForItsClient`.
 
-**Cost.** One key decodes on at most 70 % of a gateway's cores.
+**Cost.** One key decodes on at most 70 % of a gateway's cores. A lone shipper's rate was the same within the noise.

@@ -8,6 +8,6 @@
 
 **Fix.** The usual log, that for absent replicas and that for snapshots each have a share for the whole node. Beyond it the leader gives up on the replica for now, and the status says so.
 
-**Test.** `TestTheLogThatAHostKeepsStaysWithinItsShares`. The outside test now peaks at 418 MiB.
+**Test.** `TestTheLogThatAHostKeepsStaysWithinItsShares`. The outside test now peaks at 359 MiB.
 
 **Cost.** None without a limit. In 1 GiB, a rebuild ends only if less than about 100 MiB of log is written while its snapshots travel.
