@@ -89,7 +89,9 @@ func (q *writeQueue) sendIfSize(name client.File, r run, size int64) error {
 
 func (q *writeQueue) overwrite(name client.File, r run, conditions ...client.WriteOption) error {
 	defer q.file.rewrites.Add(1)
-	info, err := name.Overwrite(q.file.m.ctx, r.offset, r.data, append(conditions, client.IfFileID(q.file.id))...)
+	info, err := q.file.m.fillingGap(name, q.file.id, r.offset, func() (client.Info, error) {
+		return name.Overwrite(q.file.m.ctx, r.offset, r.data, append(conditions, client.IfFileID(q.file.id))...)
+	})
 	if err == nil {
 		q.noteStored(r, info)
 	}

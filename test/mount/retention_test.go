@@ -32,5 +32,6 @@ func TestARetainedFileOnlyGrowsThroughAMount(t *testing.T) {
 		t.Errorf("a claim is left:\n%s", listing)
 	}
 	h.want("stat -c %a kept/copy; chmod 600 kept/copy; stat -c %a kept/copy", "644\n600\n")
+	h.shell("for end in 1 9; do rm -f sparse; echo a >sparse; truncate -s 2M sparse; echo b >>sparse; truncate -s +${end}0K sparse; cp --sparse=always sparse kept/$end; cmp sparse kept/$end; done")
 	h.want("echo last >> kept/log; cat kept/log kept/copy", "wired 900\nmore\nlast\nforged\n")
 }
