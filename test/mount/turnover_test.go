@@ -11,6 +11,8 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+
+	"fernhill.example/quarry/test/knownbug"
 )
 
 // A proxy says that the marker's name is taken, and empties the folder, as a job does that keeps removing and filling it.
@@ -49,4 +51,14 @@ func TestAReadOnlyMountTellsATurnoverOfFilesFromARename(t *testing.T) {
 	wantNoWayInAfter(a, b, "d", calls+"mv d e; put d/log")
 	wantNoWayInAfter(a, b, "above/i", calls+"mv above moved; put above/i/log")
 	wantNoWayInAfter(a, b, "marked", calls+"rmdir marked; put marked/log")
+}
+
+func TestAFolderThatIsOnlyHeldOpenOutlastsATurnoverOfItsFiles(t *testing.T) {
+	knownbug.Open(t, "held-folder-goes-stale")
+	monday := shared.Get(t).File(t, t.Name()+"/d/monday")
+	monday.Put(nil)
+	folder := mount(t, shared.Get(t)).open("d", os.O_RDONLY)
+	shared.Get(t).File(t, t.Name()+"/d/tuesday").Put(nil)
+	monday.Delete()
+	check(t, openIn(folder, "tuesday", os.O_RDONLY))
 }
