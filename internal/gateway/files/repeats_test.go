@@ -15,6 +15,7 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
+	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -124,5 +125,19 @@ func TestARepeatStopsAnAttemptThatCameJustBeforeIt(t *testing.T) {
 			err = attemptVia(first, c, "gateway-1", request, false)
 			c.Check(errors.Is(err, meta.ErrUnavailable) && textOf(c, written) == "", "turn %d: the first attempt got %v", turn, err)
 		}
+	})
+}
+
+// A gateway dates a request only to within some milliseconds, or within the pause in which it came.
+func TestARepeatStopsAnAttemptWithTheSameDate(t *testing.T) {
+	knownbug.Open(t, "append-outlives-a-simultaneous-refusal")
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		request, written, end := passingCauses[1].begin(c, "default/log", putText)
+		first, repeat := c.Departed(), c.Departed()
+		err := attemptVia(repeat, c, "gateway-1", request, false)
+		c.Check(errors.Is(err, files.ErrEncodedFile), "the repeat got %v", err)
+		end()
+		err = attemptVia(first, c, "gateway-1", request, false)
+		c.Check(err != nil && textOf(c, written) == "", "the first attempt got %v", err)
 	})
 }
