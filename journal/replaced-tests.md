@@ -2004,3 +2004,6 @@ A second model read the changes to five test files of `internal/backup`, and **a
 
 - `TestASeekFindsTheEndAfterAnAppendToAFileThatAnotherHostHasEmptied` allowed one `ESTALE`. It now allows none.
 - `TestAProgramStaysInAFolderWhoseMarkerIsMadeAgain` deleted the marker with `quarry rm`, which now refuses a folder. It uses HTTP, and holds the folder open meanwhile.
+- `TestASilentSearchIsNotCutOff` kept its search silent with a petabyte's gap, which a search now skips. It has a slow pattern in its place.
+- The rolling upgrade compared each file's headers with its first answer's. A gateway that has gone back lacks the two that are new, so those are left out for it alone.
+- The new test of an ingest flood allowed 150 refusals of the steady key at its start, and had 154. No number is right but zero, so that part is now the marked test of `ingest-flood-slows-other-keys`.

@@ -167,6 +167,9 @@ func (a *archive) dateByName(answer testcluster.Answer, key string) {
 func (a *archive) wantHeaders(got testcluster.Answer, want http.Header) {
 	a.t.Helper()
 	names := slices.DeleteFunc(slices.Collect(maps.Keys(want)), func(name string) bool { return name == "Date" || name == "Quarry-Extents" })
+	if a.Node("gateway-1").Argv[0] != testcluster.Binary(a.t) { // A gateway that has gone back knows none of the added ones.
+		names = slices.DeleteFunc(names, func(name string) bool { return name == "Quarry-Changed-At" || name == "Quarry-Written-At" })
+	}
 	got.WantSame(a.t, testcluster.Answer{Request: "the first answer", Header: want}, append(names, "Quarry-Expires-At", "Quarry-Rewrite-Version")...)
 }
 

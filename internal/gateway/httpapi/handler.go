@@ -167,7 +167,7 @@ func (x *exchange) accept() (route *route, err error) {
 		return route, err
 	}
 	x.nameWrites(route)
-	return route, nil
+	return route, x.checkPrivacy(route)
 }
 
 // operatorPaths begin the requests by which an operator finds out what is wrong, and repairs it.

@@ -33,7 +33,7 @@ func (x *exchange) understand(r *route) (err error) {
 	}
 	for name, values := range x.fields {
 		switch {
-		case !httpheader.Asks(name, values) && (!strings.HasPrefix(name, "X-Amz-") || !httpheader.AsksForPrivacy(name, values)):
+		case !httpheader.Asks(name, values):
 		case strings.HasPrefix(name, "X-Amz-"):
 			return invalid("this port does not take the header %.80s: S3 has a port of its own", name)
 		case name == "Content-Range" || name == "Range":
@@ -53,4 +53,16 @@ func (x *exchange) understand(r *route) (err error) {
 		return err
 	}
 	return httpheader.CheckNoneMatch(x.fields["If-None-Match"])
+}
+
+// checkPrivacy refuses a write with S3's private ACL if anyone could then read its bytes.
+func (x *exchange) checkPrivacy(r *route) error {
+	if r.method == http.MethodGet || r.method == http.MethodHead || r.method == http.MethodDelete || x.name == "" || !httpheader.AsksForPrivacy(x.fields) {
+		return nil
+	}
+	public, err := x.Buckets.WouldBePublic(x.ctx, x.name)
+	if public {
+		return invalid("X-Amz-Acl cannot hide a file under a public prefix: choose another key, or send no ACL")
+	}
+	return err
 }

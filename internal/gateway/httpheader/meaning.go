@@ -105,9 +105,17 @@ func Fits(header, pattern string) bool {
 	return len(header) == len(pattern) && strings.EqualFold(header, pattern)
 }
 
-// AsksForPrivacy reports whether a header means that only the owner may read a file. That is so unless the file is public.
+// AsksForPrivacy reports whether any of some headers means that only the owner may read a file. That is so unless the file is public.
 // Clients send bucket-owner-full-control to a bucket that has no ACLs, so that one asks for nothing.
-func AsksForPrivacy(name string, values []string) bool {
-	name, value := strings.ReplaceAll(name, "_", "-"), strings.Join(values, ",")
-	return value != "" && (Fits(name, "x-amz-grant-") || Fits(name, "x-amz-acl") && !strings.EqualFold(value, "bucket-owner-full-control"))
+func AsksForPrivacy(headers map[string][]string) bool {
+	for name, values := range headers {
+		if len(name) < len("x-amz-acl") || name[0]|' ' != 'x' { // Every write asks.
+			continue
+		}
+		name, value := strings.ReplaceAll(name, "_", "-"), strings.Join(values, ",")
+		if value != "" && (Fits(name, "x-amz-grant-") || Fits(name, "x-amz-acl") && !strings.EqualFold(value, "bucket-owner-full-control")) {
+			return true
+		}
+	}
+	return false
 }

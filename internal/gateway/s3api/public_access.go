@@ -2,13 +2,10 @@ package s3api
 
 import (
 	"encoding/xml"
-	"errors"
 	"net/http"
-	"slices"
-	"strings"
 
 	"fernhill.example/quarry/internal/base/entry"
-	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/gateway/buckets"
 	"fernhill.example/quarry/internal/gateway/httpheader"
 	"fernhill.example/quarry/internal/gateway/problem"
 )
@@ -62,7 +59,7 @@ func (x *exchange) getPolicyStatus() error {
 	if err != nil {
 		return err
 	}
-	if !hasPublicPrefix(settings) {
+	if !buckets.HasPublicPrefix(settings) {
 		return problem.New(http.StatusNotFound, "NoSuchBucketPolicy", "the bucket has no public prefix")
 	}
 	return x.answerDocument("PolicyStatus", struct{ IsPublic bool }{true})
@@ -77,49 +74,21 @@ func (x *exchange) checkNotPublic() (err error) {
 		}
 	}
 	_, settings, err := x.Buckets.Describe(x.ctx, bucket)
-	if err == nil && (opensAny(settings, bucket, names) || x.key == "" && hasPublicPrefix(settings)) {
+	if err == nil && (buckets.OpensAny(settings, bucket, names) || x.key == "" && buckets.HasPublicPrefix(settings)) {
 		return notImplemented(`ending public access in this way: close the prefix with "quarry bucket settings %s --public-prefix"`, bucket)
 	}
 	return err
 }
 
-// checkPrivateWrite refuses a write with a private ACL if anyone could then read its bytes. The root group is asked
-// only to confirm a refusal, so a prefix that was opened within the last second counts as opened after the write.
+// checkPrivateWrite refuses a write with a private ACL if anyone could then read its bytes.
 func (x *exchange) checkPrivateWrite() error {
-	cached := x.Buckets.CachedRules()
-	if !x.asksForPrivacy() || !slices.ContainsFunc(cached.GetSettings(), hasPublicPrefix) {
+	if !httpheader.AsksForPrivacy(x.r.Header) && !httpheader.AsksForPrivacy(x.query) {
 		return nil
 	}
-	bucket, names, err := x.Files.OwnNames(x.ctx, x.name())
-	if errors.Is(err, files.ErrNotFound) {
-		bucket, names, err = x.bucket, []string{x.name()}, nil
-	}
-	if err != nil || !opensAny(cached.SettingsOf(bucket), bucket, names) {
-		return err
-	}
-	_, settings, err := x.Buckets.Describe(x.ctx, bucket)
-	if err == nil && opensAny(settings, bucket, names) {
+	public, err := x.Buckets.WouldBePublic(x.ctx, x.name())
+	if public {
 		return notImplemented("a private ACL on an object under a public prefix, where anyone could read it: choose another key. " +
 			"If it is meant to be public, send no ACL, or bucket-owner-full-control, as rclone does with --s3-acl")
 	}
 	return err
-}
-
-func (x *exchange) asksForPrivacy() bool {
-	for _, fields := range []map[string][]string{x.r.Header, x.query} {
-		for name, values := range fields {
-			if httpheader.AsksForPrivacy(name, values) {
-				return true
-			}
-		}
-	}
-	return false
-}
-
-func hasPublicPrefix(settings *entry.BucketSettings) bool {
-	return len(settings.GetPublicPrefixes().GetItems()) > 0
-}
-
-func opensAny(settings *entry.BucketSettings, bucket string, names []string) bool {
-	return slices.ContainsFunc(names, func(name string) bool { return settings.IsPublic(strings.TrimPrefix(name, bucket+"/")) })
 }
