@@ -2007,3 +2007,4 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - `TestASilentSearchIsNotCutOff` kept its search silent with a petabyte's gap, which a search now skips. It has a slow pattern in its place.
 - The rolling upgrade compared each file's headers with its first answer's. A gateway that has gone back lacks the two that are new, so those are left out for it alone.
 - The new test of an ingest flood allowed 150 refusals of the steady key at its start, and had 154. No number is right but zero, so that part is now the marked test of `ingest-flood-slows-other-keys`.
+- `TestARequestOfWhichNothingWasStoredIsNoSuccess` expected 400 from the bulk API, which its shippers repeat for ever. It now expects 200, and the 400 in the item.

@@ -63,7 +63,11 @@ func TestARequestOfWhichNothingWasStoredIsNoSuccess(t *testing.T) {
 		path, tooLong := wrap([]byte(`"` + strings.Repeat("x", 8*mib) + `"`))
 		_, sound := wrap([]byte(`"x"`))
 		for query, body := range map[string]string{"": tooLong, "?key=packed": sound} {
-			if answer := in.post(0, path+query, body, asJSON).Want(t, 400); answer.Int(t, "Quarry-Rejected") != 1 || !bytes.Contains(answer.Body, []byte("record 0")) {
+			status, reason := 400, "record 0"
+			if protocol == "bulk" { // Its items have their own statuses.
+				status, reason = 200, `"status":400`
+			}
+			if answer := in.post(0, path+query, body, asJSON).Want(t, status); answer.Int(t, "Quarry-Rejected") != 1 || !bytes.Contains(answer.Body, []byte(reason)) {
 				t.Error(protocol, answer)
 			}
 		}

@@ -61,6 +61,10 @@ func TestARetryOfAnIngestIsDecodedAsTheLastReleaseDid(t *testing.T) {
 		gateway.Do(t, "POST", "/v1/ingest/default?key="+key, []byte("M\xfcller\n"), "Content-Type: text/plain; charset=latin1", "Idempotency-Key: k").Want(t, http.StatusOK)
 		record := `{"resourceLogs":[{"scopeLogs":[{"logRecords":[{"timeUnixNano":"1","body":{"new":"text"}}]}]}]}`
 		gateway.Do(t, "POST", "/v1/ingest/default/v1/logs?key="+key, []byte(record), "Content-Type: application/json", "Idempotency-Key: k").Want(t, http.StatusOK)
+		gateway.Do(t, "POST", "/v1/ingest/default?key="+key+"-%7Bdate%7D", []byte(`{"@t":"2020-01-02T00:00:00Z"}`), "Idempotency-Key: k").Want(t, http.StatusOK)
+		if !strings.HasPrefix(key, "c") {
+			gateway.Do(t, "GET", "/v1/files/default/"+key+"-2020-01-02", nil).Want(t, http.StatusNotFound)
+		}
 		return string(gateway.Do(t, "GET", "/v1/files/default/"+key, nil).Want(t, http.StatusOK).Body)
 	}
 	first := ship("a")

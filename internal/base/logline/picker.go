@@ -42,6 +42,14 @@ type Picker struct {
 	firstEdition bool
 }
 
+// NewFirstEditionPicker is a NewPicker that dates records as the first edition of the index does.
+func NewFirstEditionPicker(timeNames []string, fields ...[]string) Picker {
+	added := TimeNames[slices.Index(TimeNames, "date")+1:]
+	p := NewPicker(slices.DeleteFunc(slices.Clone(timeNames), func(name string) bool { return slices.Contains(added, name) }), fields...)
+	p.firstEdition = true
+	return p
+}
+
 // NewPicker takes the names that the time may have, and those of each field. The first that a record has counts.
 func NewPicker(timeNames []string, fields ...[]string) Picker {
 	p := Picker{Values: make([]Value, len(fields))}

@@ -2,7 +2,6 @@ package logline
 
 import (
 	"bytes"
-	"slices"
 	"strings"
 
 	"fernhill.example/quarry/internal/base/jsonscan"
@@ -36,9 +35,7 @@ func NewRecordReader(wanted ...Field) *RecordReader {
 
 // NewFirstEditionReader dates lines as the first edition of the index does.
 func NewFirstEditionReader() *RecordReader {
-	r := &RecordReader{picker: NewPicker(TimeNames[:slices.Index(TimeNames, "date")+1])}
-	r.picker.firstEdition = true
-	return r
+	return &RecordReader{picker: NewFirstEditionPicker(TimeNames)}
 }
 
 // NoTime stands for the time of a line that has none of its own.

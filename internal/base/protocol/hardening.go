@@ -63,5 +63,5 @@ const SkippedVersions = Hardening
 // UnreadFiles has a backup's point list the ids of the files with lost bytes, so that the next round needs no scan to find them.
 const UnreadFiles = Hardening
 
-// KeptText has ingest decode a declared charset, and keep the unknown fields that stand in place of an OTLP value.
+// KeptText has ingest decode a declared charset, read more forms of a record's time, and keep the unknown fields that stand in place of an OTLP value.
 const KeptText = Hardening

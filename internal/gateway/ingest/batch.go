@@ -85,7 +85,7 @@ type file struct {
 
 func newBatch(t *template, protocol *Protocol, arrival time.Time, memory *allowance) *batch {
 	return &batch{
-		Picker: t.picker(protocol), template: t, arrival: arrival, memory: memory,
+		Picker: t.picker(protocol, logline.NewPicker), template: t, arrival: arrival, memory: memory,
 		byKey: map[string]*file{}, lastValues: make([][]byte, len(t.fields)),
 	}
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/logline"
 	"fernhill.example/quarry/internal/base/protocol"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/keyring"
@@ -129,6 +130,9 @@ func (a *attempt) sort(ctx context.Context, routing string) error {
 	defer allowed.core.Leave()
 	a.batch = newBatch(t, a.Protocol, arrival, allowed)
 	a.batch.beforeWholeLines, a.batch.beforeKeptText = !wholeLines, !keptText
+	if !keptText {
+		a.batch.Picker = t.picker(a.Protocol, logline.NewFirstEditionPicker)
+	}
 	return a.Protocol.fill(a.batch, a.data, a.ContentType, a.Encoding)
 }
 

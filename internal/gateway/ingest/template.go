@@ -81,14 +81,14 @@ func parseTemplate(text string) (*template, error) {
 }
 
 // picker picks out of a record what decides its file.
-func (t *template) picker(protocol *Protocol) logline.Picker {
+func (t *template) picker(protocol *Protocol, newPicker func([]string, ...[]string) logline.Picker) logline.Picker {
 	names := make([][]string, len(t.fields))
 	for i, name := range t.fields {
 		if names[i] = []string{name}; name == "service" {
 			names[i] = protocol.serviceNames
 		}
 	}
-	return logline.NewPicker(protocol.timeNames, names...)
+	return newPicker(protocol.timeNames, names...)
 }
 
 // appendKey appends the key for a record that has these values of the template's fields. It stops once that is too long.
