@@ -8,25 +8,26 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/roster"
 )
 
-// WouldBePublic reports whether anyone could read what is written to a name. The root group is asked only
-// to confirm that, so a prefix that was opened within the last second counts as opened after the write.
+// WouldBePublic reports whether anyone could read what is written to a name. While the root group is
+// down no prefix can be opened, so the gateway's copy of the rules will do then.
 func (s *Service) WouldBePublic(ctx context.Context, name string) (bool, error) {
-	cached := s.CachedRules()
-	if !slices.ContainsFunc(cached.GetSettings(), HasPublicPrefix) {
+	if s.meta.CheckUp(roster.RootGroup) == nil {
+		if _, err := files.RosterWith(ctx, s.meta, entry.BucketOf(name)); err != nil {
+			return false, err
+		}
+	}
+	rules := s.CachedRules()
+	if !slices.ContainsFunc(rules.GetSettings(), HasPublicPrefix) {
 		return false, nil
 	}
 	bucket, names, err := s.files.OwnNames(ctx, name)
 	if errors.Is(err, files.ErrNotFound) {
-		bucket, _, _ = strings.Cut(name, "/")
-		names, err = []string{name}, nil
+		bucket, names, err = entry.BucketOf(name), []string{name}, nil
 	}
-	if err != nil || !OpensAny(cached.SettingsOf(bucket), bucket, names) {
-		return false, err
-	}
-	_, settings, err := s.Describe(ctx, bucket)
-	return err == nil && OpensAny(settings, bucket, names), err
+	return err == nil && OpensAny(rules.SettingsOf(bucket), bucket, names), err
 }
 
 // HasPublicPrefix reports whether a bucket has any.
