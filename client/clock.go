@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// Time returns a gateway's, rounded down to a second, or zero if its answer has none. It takes the admin token.
+// Time returns the cluster's, rounded down to a second, or zero if the gateway cannot tell it. It takes the admin token.
 func (c *Client) Time(ctx context.Context) (time.Time, error) {
 	r := c.adminRequest(http.MethodGet, "/v1/census")
 	r.query, r.wholeAnswer = "cluster", true
@@ -14,6 +14,6 @@ func (c *Client) Time(ctx context.Context) (time.Time, error) {
 	if err != nil {
 		return time.Time{}, err
 	}
-	told, _ := http.ParseTime(response.Header.Get("Date"))
+	told, _ := http.ParseTime(response.Header.Get("Quarry-Time"))
 	return told, response.Body.Close()
 }

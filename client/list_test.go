@@ -10,14 +10,15 @@ import (
 	"fernhill.example/quarry/client"
 )
 
-// countedListings is a transport that counts the pages that are asked for.
+// countedListings is a transport that counts the pages that are answered.
 type countedListings struct{ pages atomic.Int32 }
 
 func (c *countedListings) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Query().Has("list") {
+	answer, err := http.DefaultTransport.RoundTrip(r)
+	if r.URL.Query().Has("list") && err == nil && answer.StatusCode == http.StatusOK { // A refused request is repeated.
 		c.pages.Add(1)
 	}
-	return http.DefaultTransport.RoundTrip(r)
+	return answer, err
 }
 
 func TestListingFoldersTakesPagesOfFoldersAndNotOfTheirFiles(t *testing.T) {

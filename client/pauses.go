@@ -16,7 +16,7 @@ type clock struct {
 	missed atomic.Int64
 
 	mu sync.Mutex
-	// leads says by how much each gateway was ahead of now at its last answer.
+	// leads has the most by which each address has been ahead of now. Behind a balancer, it stands for many clocks.
 	leads map[int]time.Duration
 }
 
@@ -33,7 +33,7 @@ func (c *clock) hear(gateway int, answer *http.Response) {
 	lead := date.Sub(c.now())
 	if last, heard := c.leads[gateway]; heard && lead-last > leastPause {
 		c.missed.Add(int64(lead - last))
-	} else {
+	} else if !heard || lead > last {
 		c.leads[gateway] = lead
 	}
 }

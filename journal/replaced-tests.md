@@ -2008,3 +2008,7 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - The rolling upgrade compared each file's headers with its first answer's. A gateway that has gone back lacks the two that are new, so those are left out for it alone.
 - The new test of an ingest flood allowed 150 refusals of the steady key at its start, and had 154. No number is right but zero, so that part is now the marked test of `ingest-flood-slows-other-keys`.
 - `TestARequestOfWhichNothingWasStoredIsNoSuccess` expected 400 from the bulk API, which its shippers repeat for ever. It now expects 200, and the 400 in the item.
+- The reclaim's story of a rename whose thaw is lost expected a success. A rename is now answered only after that, so it expects the doubt. The secret must still go.
+- The catalog's contract model let a trash own the copy of a file that was only its guest, which was the leak. From version 12 on it stays a guest.
+- `TestASearchEndsWhenItsClientLeaves` has a slow pattern in place of a gap, which a search now skips.
+- `TestOnlyLimitsOnMemoryShrinkInASmallCgroup` went with its code. The budget's tests lack its case that a limit which is no memory stays. The new test of a cluster's room draws only clusters with zones.

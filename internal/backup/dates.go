@@ -92,7 +92,7 @@ func (r *round) setClock(ctx context.Context) error {
 	}
 	skew := r.Archive.setClock(asked, told, r.chain.newestPoint)
 	if skew > time.Minute && !r.toldOfClock {
-		r.Warn(fmt.Errorf("the clocks of this host and of a gateway differ by %v, so set them right", skew.Round(time.Second)))
+		r.Warn(fmt.Errorf("the clocks of this host and of the cluster differ by %v, so set them right", skew.Round(time.Second)))
 	}
 	r.toldOfClock = skew > time.Minute
 	return nil

@@ -140,7 +140,7 @@ func (s *source) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	w := httptest.NewRecorder()
 	if s.now != nil {
-		w.Header().Set("Date", s.now().Format(http.TimeFormat))
+		w.Header().Set("Quarry-Time", s.now().Format(http.TimeFormat))
 	}
 	for _, wanted := range request.Files {
 		s.export(wanted, w.Body)

@@ -129,7 +129,7 @@ func (r *Reader) surveyRest() (staged Range, others []uint64, _ error) {
 // renewLayout reports whether the file still has the bytes of the read, and goes on with their present layout if so.
 func (r *Reader) renewLayout(ctx context.Context) bool {
 	f := r.fetcher.finder
-	query := &catalog.FileQuery{Target: &catalog.Target{Pointer: &catalog.Pointer{File: r.Info.File}}, From: r.offset, To: r.Range.To}
+	query := &catalog.FileQuery{Target: &catalog.Target{Pointer: &catalog.Pointer{File: r.Info.File}}, Limit: catalog.MaxPage, From: r.offset, To: r.Range.To}
 	v, err := f.find(ctx, query, func(ctx context.Context, shard uint32, fileQuery *catalog.FileQuery) (*catalog.Answer, error) {
 		fileQuery.ConfinedTo, fileQuery.Public = "", false // The read has its rights, and shows no other bytes.
 		return f.ask(ctx, shard, fileQuery)

@@ -78,3 +78,24 @@ func TestASlowReadLetsGoOfItsStagingSlabs(t *testing.T) {
 		})
 	}
 }
+
+// An overwrite and an append leave staged bytes too far apart to be copied, so the read goes on with a new layout.
+func TestASlowReadKeepsItsBytesWithANewLayout(t *testing.T) {
+	t.Parallel()
+	const name, patched = "default/log", 24 << 20
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		want := make([]byte, 40<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(want) // It cannot fail.
+		c.Must(c.Write(catalog.Verb_VERB_PUT, name, 0, want))
+		c.Must(c.Write(catalog.Verb_VERB_OVERWRITE, name, patched, []byte("patch")))
+		c.Must(c.Append(name, []byte("line\n")))
+		copy(want[patched:], "patch")
+		want = append(want, "line\n"...)
+		reader, err := c.Files.Open(context.Background(), name, files.Range{To: int64(len(want))})
+		c.Must(err)
+		defer reader.Close()
+		client := &stallingClient{stall: func() { c.Sleep(2 * time.Minute) }}
+		_, err = reader.WriteTo(client)
+		c.Check(err == nil && bytes.Equal(client.Bytes(), want), "the read got other bytes, and %v", err)
+	})
+}

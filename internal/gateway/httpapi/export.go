@@ -44,6 +44,9 @@ func countedFiles(counted []*catalog.Counted) []client.Counted {
 }
 
 func (x *exchange) clusterID() error {
+	if x.Keys.AwaitTime(x.ctx) == nil { // The Date is this host's own.
+		x.w.Header().Set("Quarry-Time", x.Keys.ClusterTime().UTC().Format(http.TimeFormat))
+	}
 	founding, err := x.Files.Founding(x.ctx)
 	if err != nil {
 		return err

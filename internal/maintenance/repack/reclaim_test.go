@@ -134,7 +134,7 @@ func TestAReclaimIsDoneOnlyOnceNoDiskHasTheBytes(t *testing.T) {
 				return nil
 			}
 			_, err := a.Files.Change(ctx, &files.Request{Verb: catalog.Verb_VERB_RENAME, Name: a.NameIn(2), Destination: a.NameIn(1)})
-			a.Must(err)
+			a.Check(errors.Is(err, files.ErrUncertain), "the rename has ended with %v", err) // It is answered only after the thaw.
 			a.Must(a.Repacker.Reclaim(ctx))
 			return secret
 		},
