@@ -13,6 +13,7 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/chunks"
 )
 
@@ -43,7 +44,9 @@ type writer struct {
 	// These belong to run. name is the present file's, and stem is how the names of its bucket and hour begin.
 	name, stem string
 	size       int64
-	avoided    uint32
+	// avoided is the shard in which an append has last failed. suspect says that others may have stopped with it.
+	avoided uint32
+	suspect bool
 }
 
 type queued struct {
@@ -189,7 +192,7 @@ func (w *writer) write(ctx context.Context, batch []*queued, patience time.Durat
 	hour := batch[0].bucket + "/" + entry.AuditFolder + w.now().Format("2006-01-02/15-")
 	endangers := func(q *queued) bool { return strings.HasPrefix(q.name, hour) || strings.HasPrefix(q.destination, hour) }
 	if stem := hour + w.Gateway; stem != w.stem || slices.ContainsFunc(batch, endangers) {
-		w.name, w.stem, w.size = w.newName(stem), stem, 0
+		w.name, w.stem, w.size = w.newName(ctx, stem), stem, 0
 	}
 	var lines []byte
 	for _, q := range batch {
@@ -209,6 +212,7 @@ func (w *writer) write(ctx context.Context, batch []*queued, patience time.Durat
 		w.size += int64(len(lines))
 	} else if !errors.Is(err, files.ErrOverloaded) {
 		w.stem, w.avoided = "", entry.ShardOfName(name, w.Meta.Shards())
+		w.suspect = errors.Is(err, errSlow) || errors.Is(err, meta.ErrUnavailable)
 	}
 	return err
 }
@@ -229,10 +233,15 @@ func (w *writer) store(ctx context.Context, name string, size int64, lines []byt
 }
 
 // newName cannot be foreseen, so nobody has made such a file while the trail was off. If it can, it leads to a shard that works.
-func (w *writer) newName(stem string) (name string) {
+// Shards stop together, and count as down only after seconds. So once one has been silent, it goes by which answers now.
+func (w *writer) newName(ctx context.Context, stem string) (name string) {
+	var running uint32
+	if w.suspect {
+		running, w.suspect = w.Meta.FirstToCommit(ctx, w.avoided, firstPatience), false
+	}
 	for range 16 * w.Meta.Shards() {
 		name = fmt.Sprintf("%s-%016x.log", stem, w.Runtime.Random())
-		if shard := entry.ShardOfName(name, w.Meta.Shards()); shard != w.avoided && !w.Meta.IsDown(shard) {
+		if shard := entry.ShardOfName(name, w.Meta.Shards()); shard == running || running == 0 && shard != w.avoided && !w.Meta.IsDown(shard) {
 			break
 		}
 	}
