@@ -97,6 +97,8 @@ func (w *watch) check(ctx context.Context) {
 		w.repairNext(ctx)
 	case w.moveNext(ctx):
 		w.nextScan = 0
+	case w.moves.plan == nil && w.Health(w.shard).ZoneBound > 0: // They were open, or their moves have failed.
+		w.nextScan = min(w.nextScan, w.after(troubledScanPause, 10))
 	}
 }
 
@@ -138,8 +140,10 @@ func (w *watch) scanAnew(ctx context.Context, now topology) error {
 }
 
 // postpone puts off the next scan by a pause, or by so many times what the last one took.
-func (w *watch) postpone(pause, scans time.Duration) {
-	w.nextScan = w.Runtime.Elapsed() + min(max(pause, scans*w.scanTook), 10*pause)
+func (w *watch) postpone(pause, scans time.Duration) { w.nextScan = w.after(pause, scans) }
+
+func (w *watch) after(pause, scans time.Duration) time.Duration {
+	return w.Runtime.Elapsed() + min(max(pause, scans*w.scanTook), 10*pause)
 }
 
 // repairNext repairs the slabs at the head of the waiting list.
