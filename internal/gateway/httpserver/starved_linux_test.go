@@ -1,0 +1,50 @@
+package httpserver
+
+import (
+	"io"
+	"net"
+	"net/http"
+	"testing"
+	"time"
+
+	"fernhill.example/quarry/internal/base/sender"
+)
+
+// starvingListener has a read wait on its connection, lets a request come, and goes on only much later.
+type starvingListener struct {
+	net.Listener
+	client net.Conn
+	sent   chan<- time.Time
+}
+
+func (l starvingListener) Accept() (net.Conn, error) {
+	accepted, err := l.Listener.Accept()
+	if err == nil {
+		c := accepted.(*conn)
+		for waited := time.Duration(0); waited == 0; _, _, waited = c.age.inbox.Backlog() {
+			_ = c.socket.SetReadDeadline(time.Now().Add(10 * time.Millisecond))
+			_, _ = c.socket.Read(make([]byte, 1))
+		}
+		_ = c.socket.SetReadDeadline(time.Time{})
+		_, _ = io.WriteString(l.client, "DELETE / HTTP/1.1\r\nHost: h\r\n\r\n")
+		l.sent <- time.Now()
+		time.Sleep(2 * sender.LongestStall)
+	}
+	return accepted, err
+}
+
+func TestAWriteIsDatedByItsArrivalIfOnlyItsReaderStoodStill(t *testing.T) {
+	l, client := listen(t)
+	sent, dated, stalled := make(chan time.Time, 1), make(chan time.Time, 1), make(chan time.Duration, 1)
+	serve(t, starvingListener{l, client, sent}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		from, asked := sender.From(r.Context()), time.Now()
+		dated <- asked.Add(-from.Ages().InTurn)
+		stalled <- from.Progress()
+	}))
+	if late := (<-dated).Sub(<-sent); late > sender.LongestStall {
+		t.Errorf("it is dated %v after it came", late)
+	}
+	if length := <-stalled; length <= sender.LongestStall && l.admission.watcher.Paused(time.Time{}) == 0 {
+		t.Errorf("it has stalled for only %v, so a proxy's connection would vouch for its client", length)
+	}
+}
