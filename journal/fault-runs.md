@@ -1999,3 +1999,22 @@ They ran side by side, with their folders in memory, at a load of up to 270. Eac
 | one node stutters, ten cases | **Failed** in the first, in which the leader stops for 100 ms in every 500: p99 rose from 202 to 404 ms. At a load of 70, and with that start, the timing is void, as is the second case's. The other eight stayed within the 10 ms, two stuttering leaders with 9.9. No request failed |
 | a zone is lost, but only racks are declared, as the script was written | **Failed** in both forms. With four racks of twelve frozen, up to 87 % of the cold files could not be read. With one rack of three dead, all could, but they were rewritten as copies, at 2.5 times the room |
 | the same with `--zones 3`, as the script's note asks, and with the nodes' own zones | Passed in both forms: every file could be read, no shard was silent, and the room stayed the same for seven minutes |
+
+## The history check on 4346998f
+
+Seed 71, strict, once, on a machine at a load of over 200. **Six of ten parts held.** It has not run again since the fixes for its cells, detour and zones.
+
+| part | faults | cases | result |
+|---|---|---|---|
+| no faults | 0 | 97,112 | Held |
+| everything | 40 | 292,965 | Held |
+| overload | 6 | 788,068 | Held |
+| feed | 69 | 84,598 | Held |
+| newer | 62 | 1,045,668 | Held |
+| light | 5 | 4,285 | Held |
+| cells | 62 | 172,470 | **Failed** in 1 of 1,246: a `?mtime` that was given up undid a later one. [A likely cause](bugs/starved-reader-dates-a-write-late.md) is mended |
+| detour | 2 | 106,341 | **Failed** in 18 of 81: the audit trail did not get around a paused cell in ten seconds. [Mended](bugs/trail-tries-stopped-shards-in-turn.md) |
+| zones | 14 | 1,798,213 | **Failed** in 1 of 19: a slab counted as bound to one zone for six minutes. [A likely cause](bugs/slow-scan-leaves-a-slab-in-one-zone.md) is mended. The feed also **left out** a file that a rename had replaced, three times. [Mended](bugs/feed-omits-the-file-that-a-rename-replaced.md) |
+| churn | 65 | 567,020 | **Failed:** the same gap in the feed, six times. And in 2 of 442 an attempt landed after its repeat had been refused, which is the open `append-outlives-a-simultaneous-refusal` |
+| a further run with the trail's load, and requests given up behind a proxy | 85 | 450,444 | Held |
+| a later run on d9e1b71e | 64 | 407,757 | **Failed** in 1 of 401, by that open bug |
