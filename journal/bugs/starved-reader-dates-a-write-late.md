@@ -14,4 +14,4 @@ On a starved machine one thread can wait for a core while the others run. Its re
 
 **Cost.** One `getsockopt` for each write but the HTTP API's plain appends. It was not timed.
 
-**Not covered.** The kernel knows only when a connection's last bytes came. So a starved reader still dates a request too late if its body or a pipeline has kept coming meanwhile. A plain append is not checked.
+**Not covered.** The kernel knows only when a connection's last bytes came. So a starved reader still dates a request too late if its body or a pipeline has kept coming meanwhile, which is the open `starved-reader-misdates-a-pipeline`. A plain append is not checked.

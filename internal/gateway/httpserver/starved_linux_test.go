@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/sender"
+	"fernhill.example/quarry/test/knownbug"
 )
 
 // starvingListener has a read wait on its connection, lets a request come, and goes on only much later.
@@ -15,6 +16,8 @@ type starvingListener struct {
 	net.Listener
 	client net.Conn
 	sent   chan<- time.Time
+	// behind is sent just before the read goes on.
+	behind string
 }
 
 func (l starvingListener) Accept() (net.Conn, error) {
@@ -29,14 +32,23 @@ func (l starvingListener) Accept() (net.Conn, error) {
 		_, _ = io.WriteString(l.client, "DELETE / HTTP/1.1\r\nHost: h\r\n\r\n")
 		l.sent <- time.Now()
 		time.Sleep(2 * sender.LongestStall)
+		_, _ = io.WriteString(l.client, l.behind)
 	}
 	return accepted, err
 }
 
-func TestAWriteIsDatedByItsArrivalIfOnlyItsReaderStoodStill(t *testing.T) {
+func TestAWriteIsDatedByItsArrivalIfOnlyItsReaderStoodStill(t *testing.T) { checkStarvedDate(t, "") }
+
+func TestAWriteIsDatedByItsArrivalIfMoreCameWhileItsReaderStoodStill(t *testing.T) {
+	knownbug.Open(t, "starved-reader-misdates-a-pipeline")
+	checkStarvedDate(t, "DELETE /other HTTP/1.1\r\n")
+}
+
+func checkStarvedDate(t *testing.T, behind string) {
+	t.Helper()
 	l, client := listen(t)
 	sent, dated, stalled := make(chan time.Time, 1), make(chan time.Time, 1), make(chan time.Duration, 1)
-	serve(t, starvingListener{l, client, sent}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+	serve(t, starvingListener{l, client, sent, behind}, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		from, asked := sender.From(r.Context()), time.Now()
 		dated <- asked.Add(-from.Ages().InTurn)
 		stalled <- from.Progress()
