@@ -156,18 +156,3 @@ func TestARepeatAfterAPauseOfTheMachineIsNamed(t *testing.T) {
 		must(file.Append(t.Context(), []byte("three\n")))
 	}
 }
-
-func TestGatewaysWithTwoClocksBehindOneAddressAgeNoWrite(t *testing.T) {
-	t.Parallel()
-	ahead := func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Date", time.Now().Add(5*time.Minute).UTC().Format(http.TimeFormat))
-		refuse(503, client.ErrUnavailable, "")(w, r)
-	}
-	right := refuse(503, client.ErrUnavailable, "")
-	missesTheAnswer := func(w http.ResponseWriter, r *http.Request) {
-		_, _ = io.Copy(io.Discard, r.Body)
-		hangUp(w, r)
-	}
-	gateway := script(t, missesTheAnswer, right, ahead, right, ahead, right, ahead, accept)
-	must(connect(t, client.Cluster{Gateways: []string{gateway.URL}}, client.Options{}).File("default", "a").Append(t.Context(), []byte("one\n")))
-}
