@@ -39,6 +39,9 @@ type Op struct {
 	// BeforeFinish says that it began before an upgrade was finished, when no 412 bound yet.
 	BeforeFinish bool `json:"-"`
 
+	// AfterDownload says that an S3 read of its name had begun when it ended. The model works that out.
+	AfterDownload bool `json:"-"`
+
 	Answer Answer
 }
 

@@ -31,7 +31,17 @@ func Check(ops []*history.Op) error {
 		Equal: func(a, b any) bool { return a.(state).equal(b.(state)) },
 	}
 	var operations []porcupine.Operation
+	firstDownloads := map[string]history.Time{}
+	for _, op := range slices.Backward(ops) {
+		if op.API == history.S3 && (op.Kind == history.Get || op.Kind == history.Recopy) {
+			firstDownloads[op.Name] = op.Call
+		}
+	}
 	for _, op := range ops {
+		if first, found := firstDownloads[op.Name]; found && first <= op.Return && op.Kind == history.Delete {
+			op = new(*op)
+			op.AfterDownload = true
+		}
 		for _, part := range atomicParts(op) {
 			operations = append(operations, porcupine.Operation{Input: part, Call: int64(part.Call), Return: int64(part.Return)})
 		}

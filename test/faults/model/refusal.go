@@ -51,11 +51,13 @@ func (s state) groundsToRefuse(op *history.Op) grounds {
 	return g
 }
 
-// asS3Has adds where S3 differs: deleting nothing is a success, and an append names its offset.
+// asS3Has adds where S3 differs: deleting nothing is a success, an append names its offset,
+// and a move is kept from deleting what has grown since its download.
 func (g *grounds) asS3Has(op *history.Op, f file) {
 	needsFile := op.Kind == history.Rename || op.Condition.ETag != "" || op.Offset > 0
 	g.must(!f.exists() && needsFile, http.StatusNotFound)
 	g.must(op.Kind == history.Append && op.Offset != f.content.Size(), http.StatusBadRequest)
+	g.may(op.AfterDownload && op.Condition.ETag == "" && f.exists() && !f.asPut, http.StatusConflict)
 }
 
 func (g *grounds) test(condition history.Condition, f file) {

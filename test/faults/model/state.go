@@ -26,6 +26,7 @@ type file struct {
 type facts struct {
 	birth  uint64 // the operation that made the file; zero if there is no file
 	digest uint64
+	asPut  bool // its content came by one put
 
 	id         string
 	etag       string

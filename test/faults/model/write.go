@@ -66,7 +66,7 @@ func (f file) withContent(op *history.Op) file {
 	if !f.exists() {
 		f.birth = op.ID
 	}
-	f.content = op.Applied(f.content)
+	f.content, f.asPut = op.Applied(f.content), op.Kind == history.Put && !op.Assembled
 	if digest := f.content.Digest(); digest != f.digest {
 		f.digest, f.formerETag, f.modified = digest, f.etag, now
 		f.version++

@@ -60,6 +60,7 @@ func documentedErrors(r *record, v *Verdict) {
 	}, history.S3: {
 		http.StatusBadRequest:                   {"InvalidWriteOffset"},
 		http.StatusNotFound:                     {"NoSuchKey"},
+		http.StatusConflict:                     {"ConditionalRequestConflict"},
 		http.StatusPreconditionFailed:           {"PreconditionFailed"},
 		http.StatusRequestedRangeNotSatisfiable: {"InvalidRange"},
 	}}
