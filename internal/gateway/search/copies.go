@@ -4,19 +4,22 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
-// A rotation may put a log's lines into a new file, and then delete or empty the log. Such a copy is whole before the log loses them.
+// A rotation may put a log's lines into a new file or over an old one, and then delete or empty the log. Such a copy is whole before the log loses them.
 // So whenever a file is gone or rewritten before it was searched, the walk lists again:
 //
 //   - at once behind that file, as a copy mostly has a later name. Cursors need know nothing of that;
-//   - at the end from where this answer began, for the files that it has not met. That finds a copy under any name.
+//   - at the end from where this answer began, for the files that it has not met, or not as they were last rewritten. That finds a copy under any name.
 
 const (
 	// mostSeen bounds the files that one answer remembers. It looks again only as far as it does.
 	mostSeen = 1 << 19
 	// After mostLooks in each of which files have gone again, a search says that it may be incomplete.
 	mostLooks = 8
+	// mostExtraLooks follow lines from one overwritten file to the next. Ordinary puts look the same, so these never make a search incomplete.
+	mostExtraLooks = 4
 )
 
 // seen is what one answer has met.
@@ -25,12 +28,19 @@ type seen struct {
 	marks       []uint64
 	after, upTo string
 	overflows   bool
+	// rewrites has the rewrite versions in which files were met, unless that was their first. See also restless.
+	rewrites []uint64
 	// lastKey is the greatest that a stop has had.
 	lastKey string
 	// doubted asks for another look. With grown, that also returns the files that have changed, as one may have been an unfinished copy.
 	doubted, grown bool
-	looks          int
+	// extraLooks counts those of the looks that only wantsExtra has asked for.
+	looks, extraLooks int
+	wantsExtra        bool
 }
+
+// restless stands for all rewrite versions of a file that was replaced yet again before its second search. It gets no third.
+const restless = 0
 
 func (s stop) versionMark() uint64 { return mix(mix(s.file, s.rewriteVersion), uint64(s.size)) }
 
@@ -52,16 +62,43 @@ func (s *seen) note(r *search, at stop, opened *source) {
 	if r.Newest {
 		s.marks = append(s.marks, at.versionMark())
 	}
+	file, version := at.file, at.rewriteVersion
+	if opened != nil {
+		file, version = opened.Info.File, opened.Info.RewriteVersion
+	}
+	if isRewrite(version) {
+		s.rewrites = append(s.rewrites, mix(file, version))
+	}
+}
+
+// doubt is for a stop that has lost its lines.
+func (s *seen) doubt(at stop) {
+	if !at.overwritten {
+		s.doubted = true
+		return
+	}
+	s.rewrites, s.wantsExtra = append(s.rewrites, mix(at.file, restless)), s.extraLooks < mostExtraLooks
+}
+
+// isOverwritten takes a file that has been met. It needs the rewrites to be sorted.
+func (s *seen) isOverwritten(at stop) bool {
+	_, same := slices.BinarySearch(s.rewrites, mix(at.file, at.rewriteVersion))
+	_, givenUp := slices.BinarySearch(s.rewrites, mix(at.file, restless))
+	return isRewrite(at.rewriteVersion) && !same && !givenUp
 }
 
 // lookAgain returns the files that the walk has not met, as the strays of its last page.
 func (s *seen) lookAgain(r *search, end trail) (page, error) {
 	again, grown := page{last: max(s.lastKey, s.after), trail: end}, s.grown
-	if s.doubted, s.grown, s.looks = false, false, s.looks+1; s.looks > mostLooks || s.overflows && grown {
+	if !s.doubted {
+		s.extraLooks++
+	}
+	if s.doubted, s.grown, s.wantsExtra, s.looks = false, false, false, s.looks+1; s.looks-s.extraLooks > mostLooks || s.overflows && grown {
 		again.trail.lost = true
 		return again, nil
 	}
 	slices.Sort(s.marks)
+	slices.Sort(s.rewrites)
 	end.met = nil // It takes a copy for met that was made behind the walk, and then renamed.
 	var strays []uint64
 	known := map[uint64]*files.ChangedFile{}
@@ -71,15 +108,18 @@ func (s *seen) lookAgain(r *search, end trail) (page, error) {
 			return again, err
 		}
 		for _, at := range p.stops {
-			if at.file != 0 && known[at.file] == nil && at.behind.key <= s.upTo && (!s.has(at.file) || grown && !s.has(at.versionMark())) {
+			if at.file != 0 && known[at.file] == nil && at.behind.key <= s.upTo && (!s.has(at.file) || s.isOverwritten(at) || grown && !s.has(at.versionMark())) {
 				strays, known[at.file], again.last = append(strays, at.file), at.described(), max(again.last, at.behind.key)
+				s.wantsExtra = s.wantsExtra || isRewrite(at.rewriteVersion) // Its lines may have gone to a file that was listed just before.
 			}
 		}
+		s.wantsExtra = s.wantsExtra || p.lostLines
 		again.trail.feed, again.trail.lost = p.trail.feed, p.trail.lost || len(strays) > mostMoved
 	}
 	again.addStrays(strays, known)
+	s.wantsExtra = s.wantsExtra && s.extraLooks < mostExtraLooks
 	for i, at := range again.stops {
-		again.stops[i].repeats = s.has(at.file)
+		again.stops[i].repeats, again.stops[i].overwritten = s.has(at.file), s.has(at.file) && !grown
 	}
 	return again, nil
 }
@@ -90,8 +130,15 @@ func (s *seen) has(mark uint64) bool {
 	return found
 }
 
-// wasRewritten is false of a file that has only grown since its first version.
-func wasRewritten(l files.Listed) bool { return l.Info.RewriteVersion > 1 }
+// isRewrite is false for a file that has only grown since its first version.
+func isRewrite(rewriteVersion uint64) bool { return rewriteVersion > 1 }
+
+func wasRewritten(l files.Listed) bool { return isRewrite(l.Info.RewriteVersion) }
+
+// seemsEmptied tells a log that was emptied, and has perhaps grown since, from a file that a put has replaced.
+func seemsEmptied(info *catalog.Info) bool {
+	return isRewrite(info.RewriteVersion) && (info.Size == 0 || info.ContentVersion > info.RewriteVersion)
+}
 
 // firstLost takes the first key so far, or "", a file of the feed, and what that has said of it before, or nil.
 func (p *page) firstLost(first string, f files.ChangedFile, earlier *files.ChangedFile) string {

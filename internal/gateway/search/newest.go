@@ -41,6 +41,11 @@ type round struct {
 	doubted atomic.Bool
 	// passedNew says that a file which the first round did not know has lines that rank as reported, but perhaps only because they were copied.
 	passedNew atomic.Bool
+	// passedRewritten says the same of a file that has been rewritten at some time.
+	passedRewritten atomic.Bool
+	// These say that a file was emptied or went, or was rewritten, after this round's census had counted it.
+	lostSince      atomic.Bool
+	rewrittenSince bool
 }
 
 func (r *search) newRound(most int64) *round {
@@ -112,13 +117,22 @@ func (o *round) run() error {
 		}
 	}
 	// Any file may have the newest line. And a copy's lines take their rank from the copy, so they can pass the cursor.
-	if o.sources.end.lost || o.passedNew.Load() && o.met.sum != o.newest.first.sum {
+	if o.sources.end.lost || o.mayHavePassedACopy() {
 		return ErrIncomplete
 	}
 	if !o.newest.first.isTaken() {
 		o.newest.first = o.met
 	}
 	return keyring.From(o.ctx).Check(o.ctx)
+}
+
+// mayHavePassedACopy asks more of an old file than of a new one, as any put makes it look like a copy.
+func (o *round) mayHavePassedACopy() bool {
+	first, lost := o.newest.first, o.lostSince.Load()
+	if o.passedNew.Load() && (lost || o.met.sum != first.sum) {
+		return true
+	}
+	return first.isTaken() && o.passedRewritten.Load() && (lost || o.met.losses != first.losses) && (o.rewrittenSince || o.met.rewrites != first.rewrites)
 }
 
 func (o *round) nextBatch() (batch []candidate, _ error) {
@@ -152,8 +166,9 @@ func (o *round) enterInCensus(s *source) {
 		bounds = o.met
 	}
 	if !bounds.precedes(s.Info.File) && !s.stop.repeats {
-		o.met.add(s.Info.File, s.Info.RewriteVersion)
+		o.met.add(s.Info)
 	}
+	o.rewrittenSince = o.rewrittenSince || s.stop.repeats && isRewrite(s.Info.RewriteVersion)
 }
 
 // bestOf returns the rank that no line of a span exceeds.
@@ -169,6 +184,9 @@ func bestOf(s *source, p span) rank {
 func (o *round) newestFirst(s *source, spans []span) []span {
 	spans = slices.DeleteFunc(spans, func(p span) bool {
 		reported := p.times.First > o.before.At && (!p.times.Untimed || p.written.First*int64(time.Second) > o.before.At)
+		if reported && p.times.Untimed && isRewrite(s.Info.RewriteVersion) { // To make sure, each round would have to read it again.
+			o.passedRewritten.Store(true)
+		}
 		return reported && (!p.times.Untimed || !o.newest.first.precedes(s.Info.File))
 	})
 	slices.SortFunc(spans, func(a, b span) int { return bestOf(s, b).compare(bestOf(s, a)) })
@@ -181,7 +199,9 @@ func (o *round) scanFile(c candidate) error {
 	}
 	s, err := o.open(c.at)
 	if err == nil && c.at.hasLost(s) {
-		o.doubted.Store(true)
+		if o.doubted.Store(true); s == nil || s.Info.File != c.at.file || seemsEmptied(s.Info) {
+			o.lostSince.Store(true)
+		}
 	}
 	if o.newest.passesOver(err) {
 		return nil
@@ -269,8 +289,10 @@ func (o *round) offerAll(s *segment) error {
 		if untimed {
 			f.at, seconds = seconds[0]*int64(time.Second), seconds[1:]
 		}
-		if (f.at == o.before.At || untimed && f.at > o.before.At) && o.newest.first.precedes(s.source.Info.File) {
+		if passed := f.at == o.before.At || untimed && f.at > o.before.At; passed && o.newest.first.precedes(s.source.Info.File) {
 			o.passedNew.Store(true)
+		} else if passed && isRewrite(s.source.Info.RewriteVersion) {
+			o.passedRewritten.Store(true)
 		}
 		o.offer(rank{f.at, s.source.Info.File, f.offset, s.source.Origin}, untimed && f.mayBeRecord, func() []byte { return slices.Clone(s.record(f)) })
 	}

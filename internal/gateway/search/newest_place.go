@@ -12,6 +12,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/gateway/files"
+	"fernhill.example/quarry/internal/metadata/catalog"
 )
 
 // newestPlace is what a cursor says in a search for the newest lines.
@@ -36,6 +37,8 @@ const (
 // census sums up the files that a round has met. A later round learns from it which are new, and whether any have gone or been rewritten.
 type census struct {
 	sum uint64
+	// losses changes when a file goes or is emptied, but not by a put. rewrites changes with any file that has been rewritten.
+	losses, rewrites uint32
 	// newest has the last serial number of a file, for each shard. A later file has a greater one.
 	newest []uint64
 }
@@ -44,7 +47,14 @@ func mix(a, b uint64) uint64 {
 	return xxhash.Sum64(binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), a), b))
 }
 
-func (c *census) add(file, rewriteVersion uint64) {
+func (c *census) add(info *catalog.Info) {
+	file, rewriteVersion, emptiedAt := info.File, info.RewriteVersion, uint64(0)
+	if seemsEmptied(info) {
+		emptiedAt = rewriteVersion
+	}
+	if c.losses += uint32(mix(file, emptiedAt)); isRewrite(rewriteVersion) {
+		c.rewrites += uint32(mix(file, rewriteVersion))
+	}
 	shard := entry.ShardOf(file)
 	c.newest = append(c.newest, make([]uint64, max(int(shard)+1-len(c.newest), 0))...)
 	c.sum, c.newest[shard] = c.sum+mix(file, rewriteVersion), max(c.newest[shard], file/entry.NewID(0, 1))
@@ -64,7 +74,9 @@ const newestMark = "~"
 func (p newestPlace) cursor() Cursor {
 	data, _ := binary.Append(nil, binary.BigEndian, p.before) // Its size is fixed.
 	var numbers []uint64
-	for _, b := range append(files.AppendNumbers(binary.BigEndian.AppendUint64([]byte{byte(p.naming)}, p.first.sum), p.first.newest), p.namedUpTo...) {
+	sums := binary.BigEndian.AppendUint64([]byte{byte(p.naming)}, p.first.sum)
+	sums = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(sums, p.first.losses), p.first.rewrites)
+	for _, b := range append(files.AppendNumbers(sums, p.first.newest), p.namedUpTo...) {
 		numbers = append(numbers, uint64(b))
 	}
 	return Cursor{newest: newestMark + sealed(files.AppendNumbers(data, append(numbers, p.skipped...)))}
@@ -88,9 +100,10 @@ func parseNewestPlace(c Cursor) (p newestPlace, _ error) {
 			rest = append(rest, byte(number))
 		}
 	}
-	if len(rest) > 8 {
+	if len(rest) > 16 {
 		p.naming, p.first.sum = naming(rest[0]), binary.BigEndian.Uint64(rest[1:])
-		p.first.newest, rest = files.CutNumbers(rest[9:])
+		p.first.losses, p.first.rewrites = binary.BigEndian.Uint32(rest[9:]), binary.BigEndian.Uint32(rest[13:])
+		p.first.newest, rest = files.CutNumbers(rest[17:])
 		p.namedUpTo = string(rest)
 	}
 	return p, nil

@@ -72,6 +72,8 @@ type rotator struct {
 	texts map[string][]byte
 	// toEarlier allows names that sort before the log's.
 	toEarlier bool
+	// existing has, for each log, the files that its next copies replace.
+	existing map[int][]string
 }
 
 func packed(text []byte) []byte {
@@ -88,7 +90,11 @@ func (r *rotator) rotate(i int) {
 	if r.toEarlier && r.IntN(2) == 0 {
 		to = strings.Replace(from, "/", "/+", 1)
 	}
-	switch r.IntN(3) {
+	kind := r.IntN(3)
+	if left := r.existing[i]; len(left) > 0 && kind > 0 {
+		to, r.existing[i] = left[0], left[1:]
+	}
+	switch kind {
 	case 0:
 		change(r.Cluster, catalog.Verb_VERB_RENAME, from, to)
 	case 1:
@@ -99,6 +105,15 @@ func (r *rotator) rotate(i int) {
 		change(r.Cluster, catalog.Verb_VERB_TRUNCATE, from, "")
 	}
 	r.keys[i], r.texts[to] = to, r.texts[from]
+}
+
+// leaveOldCopies makes them without lines, which no query selects.
+func (r *rotator) leaveOldCopies(i int) {
+	for _, folder := range []string{"/archive/", "/+old/"} {
+		key := strings.Replace(r.keys[i], "/", folder, 1)
+		r.Must(r.Write(catalog.Verb_VERB_PUT, "default/"+key, 0, nil))
+		r.existing[i] = append(r.existing[i], key)
+	}
 }
 
 func (a *author) anyOptions(began time.Time) search.Query {
@@ -138,7 +153,7 @@ func TestASearchFindsWhatWasLoggedWhileLogsAreRotated(t *testing.T) {
 		s.service = s.OtherGateway("gateway-2").Searches
 		complete := 0
 		for round := range 30 * int(*seeds) {
-			r, q := &rotator{story: s, texts: map[string][]byte{}}, s.anyOptions(s.clock)
+			r, q := &rotator{story: s, texts: map[string][]byte{}, existing: map[int][]string{}}, s.anyOptions(s.clock)
 			q.Prefix, r.toEarlier = fmt.Sprint(round, "/"), q.Limit == math.MaxInt64
 			want, untimed := map[string]bool{"": true}, false
 			for i := range 40 {
@@ -151,6 +166,9 @@ func TestASearchFindsWhatWasLoggedWhileLogsAreRotated(t *testing.T) {
 				r.keys = append(r.keys, key)
 			}
 			task.Each(s.Runtime, len(r.keys), 16, func(i int) { s.Must(s.Append("default/"+r.keys[i], r.texts[r.keys[i]])) })
+			if r.toEarlier && round%2 == 1 {
+				task.Each(s.Runtime, len(r.keys), 16, r.leaveOldCopies)
+			}
 			found, outcome, err := r.searchMeanwhile(q)
 			if errors.Is(err, search.ErrChanged) && q.Limit != math.MaxInt64 || errors.Is(err, search.ErrIncomplete) && q.Newest && q.Limit != math.MaxInt64 {
 				continue
@@ -177,6 +195,9 @@ func (r *rotator) searchMeanwhile(q search.Query) (collector, search.Outcome, er
 	rotating := task.Start(r.Runtime, func() (bool, error) {
 		task.Each(r.Runtime, 4, 4, func(part int) {
 			for steps := 0; !ended && steps < 12; steps++ {
+				if len(r.existing) > 0 { // The search must have time to meet the old copies.
+					r.Sleep(time.Duration(r.IntN(60)) * time.Millisecond)
+				}
 				r.rotate(part*10 + r.IntN(10))
 			}
 		})
@@ -254,6 +275,70 @@ func TestTheNewestLinesSayWhenACopyHasPassedTheirCursor(t *testing.T) {
 			_, _, err = s.pages(q)
 			s.Check(errors.Is(err, search.ErrIncomplete) == (rotation != 0), "under %s it ends with %v", prefix, err)
 		}
+	})
+}
+
+func TestTheNewestLinesTellACopyOverAnExistingFileFromOrdinaryWrites(t *testing.T) {
+	play(t, rig.Shape{}, 1, func(s *story) {
+		for _, rotation := range []catalog.Verb{catalog.Verb_VERB_DELETE, catalog.Verb_VERB_TRUNCATE, catalog.Verb_VERB_PUT, 0} {
+			for _, goesOn := range []bool{false, true} {
+				prefix := fmt.Sprint(rotation, "/", goesOn, "/")
+				put := func(key, text string) { s.Must(s.Write(catalog.Verb_VERB_PUT, "default/"+prefix+key, 0, []byte(text))) }
+				put("log.old", "yesterday\n")
+				s.Must(s.Append("default/"+prefix+"log", []byte("old\n")))
+				s.Sleep(2 * time.Second)
+				s.Must(s.Append("default/"+prefix+"new", []byte("new\n")))
+				q := search.Query{Bucket: "default", Prefix: prefix, Period: files.Always, Newest: true, Limit: 1, LimitPerFile: math.MaxInt64, Encode: encode}
+				var found collector
+				_, err := s.service.Search(context.Background(), q, &found)
+				s.Must(err)
+				s.Sleep(2 * time.Second)
+				put("log.old", "old\n")
+				loses := rotation == catalog.Verb_VERB_DELETE || rotation == catalog.Verb_VERB_TRUNCATE
+				if loses {
+					change(s.Cluster, rotation, prefix+"log", "")
+				} else if rotation != 0 {
+					put("new", "newer\n")
+				}
+				if goesOn {
+					s.Must(s.Append("default/"+prefix+"log", []byte("later\n")))
+				}
+				q.After = found.cursor
+				_, _, err = s.pages(q)
+				s.Check(loses && errors.Is(err, search.ErrIncomplete) || !loses && err == nil, "under %s it ends with %v", prefix, err)
+			}
+		}
+	})
+}
+
+func TestASearchComesToItsEndWhileFilesAreReplacedAllTheTime(t *testing.T) {
+	play(t, rig.Shape{Shards: 2}, 1, func(s *story) {
+		s.AddGateway("gateway-2")
+		s.service = s.OtherGateway("gateway-2").Searches
+		put := func(i int) {
+			s.Must(s.Write(catalog.Verb_VERB_PUT, fmt.Sprint("default/in/", i), 0, []byte("status\n")))
+		}
+		task.Each(s.Runtime, 4, 4, put)
+		s.Carry = func(ctx context.Context, from string, _ rpc.Message) error {
+			if from == "gateway-2" {
+				task.Sleep(ctx, s.Processes[from], 30*time.Millisecond)
+			}
+			return nil
+		}
+		ended := false
+		putting := task.Start(s.Runtime, func() (bool, error) {
+			for !ended {
+				task.Each(s.Runtime, 4, 4, put)
+			}
+			return true, nil
+		})
+		q := anyLine()
+		q.Prefix = "in/"
+		found, _, err := s.pages(q)
+		ended = true
+		_, _ = putting.Result()
+		s.Carry = nil
+		s.Check(err == nil && len(found.records) >= 4 && len(found.records) <= 8, "it found %q, and ended with %v", found.records, err)
 	})
 }
 

@@ -62,7 +62,7 @@ func (s *sources) add(p page) {
 func (s *sources) turnPage() error {
 	p, err := s.nextPage.Result()
 	if err == nil {
-		err = s.search.own.need(s.search.ctx, forWalk, walkBytes+16*int64(len(s.seen.marks)))
+		err = s.search.own.need(s.search.ctx, forWalk, walkBytes+16*int64(len(s.seen.marks)+len(s.seen.rewrites)))
 	}
 	if err == nil {
 		s.add(p)
@@ -120,7 +120,7 @@ func (s *sources) takeOpened() (*source, error) {
 
 // listAgain goes on behind a file that has lost its lines, as a new request would.
 func (s *sources) listAgain(at stop) error {
-	if s.seen.doubted = true; !at.hasOwnName() {
+	if s.seen.doubt(at); !at.hasOwnName() {
 		return nil
 	}
 	t, err := decodeTrail(at.behind.trail)
@@ -133,7 +133,7 @@ func (s *sources) listAgain(at stop) error {
 }
 
 func (s *sources) exhausted() bool {
-	return s.err == nil && len(s.stops) == 0 && len(s.opening) == 0 && s.nextPage == nil && (!s.seen.doubted || s.byKey || s.search.File != 0)
+	return s.err == nil && len(s.stops) == 0 && len(s.opening) == 0 && s.nextPage == nil && (!s.seen.doubted && !s.seen.wantsExtra || s.byKey || s.search.File != 0)
 }
 
 func (s *sources) close() {

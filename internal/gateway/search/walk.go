@@ -36,8 +36,8 @@ type stop struct {
 	behind Cursor
 	// neighbours has the files of its page.
 	neighbours map[uint64]bool
-	// repeats says that the walk has met it in an earlier version.
-	repeats bool
+	// repeats says that the walk has met it in an earlier version, and overwritten that it comes again only because it has been rewritten.
+	repeats, overwritten bool
 }
 
 // page is some stops, and the place behind them.
