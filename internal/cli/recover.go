@@ -71,7 +71,7 @@ good: it names a new panel from those that answer. On current folders that loses
 					fmt.Fprintln(w, `If the keys in cluster.json are refused now, run "quarry key rotate token admin_token s3" beside authority.json.`)
 				})
 				if err == nil {
-					err = warnIfTrailIsOff(cmd, c, "that is how the old metadata has it, even if it was turned on since")
+					warnIfTrailIsOff(cmd, c, "that is how the old metadata has it, even if it was turned on since")
 				}
 				if err == nil && found.WithoutBucket > 0 {
 					err = fmt.Errorf("%w: some lost names have no bucket", errLeftOut)

@@ -176,7 +176,8 @@ func (r *restoreRun) restore(ctx context.Context, cmd *cobra.Command, selection 
 		if err := buckets.Finish(ctx, c, func(bucket restore.Outcome) { r.failBucket(cmd, bucket) }); err != nil || r.trail == "" {
 			return err
 		}
-		return warnIfTrailIsOff(cmd, c, "the backup has files of one in "+r.trail+", but does not carry the setting")
+		warnIfTrailIsOff(cmd, c, "the backup has files of one in "+r.trail+", but does not carry the setting")
+		return nil
 	})
 }
 

@@ -35,7 +35,7 @@ func TestRecoverLinksTheFilesThatHaveLostTheirNames(t *testing.T) {
 	var said struct {
 		LostNames client.LostAndFound `json:"lost_names"`
 	}
-	if err != nil || json.Unmarshal([]byte(output), &said) != nil || said.LostNames.Linked == 0 {
+	if err != nil || json.NewDecoder(strings.NewReader(output)).Decode(&said) != nil || said.LostNames.Linked == 0 || !strings.Contains(output, "the audit trail is off") {
 		t.Fatalf("quarry recover: %v: %s", err, output)
 	}
 	if output, err := quarryRecover(t, cluster, "--accept-loss"); err != nil || strings.Contains(output, "lost+found") {

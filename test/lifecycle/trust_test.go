@@ -233,8 +233,7 @@ func TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo(t *testing.T) {
 	odd := []*testcluster.Node{cluster.Node("gateway-2"), cluster.Node("meta-3"), cluster.Node("store-4")}
 	usual := odd[0].Argv[0]
 	// A program that hears of its mistake at its start ends at once. These do not hear of it.
-	others := []*testcluster.Node{cluster.Node("meta-1"), cluster.Node("meta-2"), cluster.Node("meta-3")}
-	testcluster.PauseTogether(t, others...)
+	testcluster.PauseTogether(t, cluster.Nodes...)
 	for _, node := range odd {
 		node.Argv[0] = next
 		node.Restart(t)
@@ -242,8 +241,11 @@ func TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo(t *testing.T) {
 	for _, node := range odd {
 		wantLogged(t, cluster, node.Name, fmt.Sprintf(`speaks="version %d"`, protocol.Version+1))
 	}
-	others[0].Resume(t)
-	others[1].Resume(t)
+	for _, node := range cluster.Nodes {
+		if !slices.Contains(odd, node) {
+			node.Resume(t)
+		}
+	}
 	versions := func(node string) string { return fmt.Sprint(node, " speaks version ", protocol.Version+1) }
 	for gateway, want := range []string{"cannot work with gateway-2, meta-3, store-4", "cannot work with gateway-1, meta-1, meta-2,"} {
 		testcluster.Eventually(t, testcluster.Timeout, func() error {

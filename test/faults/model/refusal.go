@@ -2,6 +2,7 @@ package model
 
 import (
 	"net/http"
+	"strings"
 
 	"fernhill.example/quarry/test/faults/history"
 )
@@ -57,7 +58,7 @@ func (g *grounds) asS3Has(op *history.Op, f file) {
 	needsFile := op.Kind == history.Rename || op.Condition.ETag != "" || op.Offset > 0
 	g.must(!f.exists() && needsFile, http.StatusNotFound)
 	g.must(op.Kind == history.Append && op.Offset != f.content.Size(), http.StatusBadRequest)
-	g.may(op.AfterDownload && op.Condition.ETag == "" && f.exists() && !f.asPut, http.StatusConflict)
+	g.may(op.AfterDownload && strings.Trim(op.Condition.ETag, "*") == "" && f.exists() && !f.asPut, http.StatusConflict)
 }
 
 func (g *grounds) test(condition history.Condition, f file) {
