@@ -16,7 +16,7 @@ import (
 const (
 	// mostSeen bounds the files that one answer remembers. It looks again only as far as it does.
 	mostSeen = 1 << 19
-	// After mostLooks in each of which files have gone again, a search says that it may be incomplete.
+	// After mostLooks in each of which logs were emptied again, a search says that it may be incomplete. It follows other losses as often, and then ends.
 	mostLooks = 8
 	// mostExtraLooks follow lines from one overwritten file to the next. Ordinary puts look the same, so these never make a search incomplete.
 	mostExtraLooks = 4
@@ -72,12 +72,21 @@ func (s *seen) note(r *search, at stop, opened *source) {
 }
 
 // doubt is for a stop that has lost its lines.
-func (s *seen) doubt(at stop) {
-	if !at.overwritten {
-		s.doubted = true
-		return
+func (s *seen) doubt(at stop, opened *source) {
+	if at.overwritten {
+		s.rewrites = append(s.rewrites, mix(at.file, restless))
 	}
-	s.rewrites, s.wantsExtra = append(s.rewrites, mix(at.file, restless)), s.extraLooks < mostExtraLooks
+	if at.overwritten || at.mayBeChurn(opened) {
+		s.wantsExtra = s.wantsExtra || s.extraLooks < mostLooks
+	} else {
+		s.doubted = true
+	}
+}
+
+// mayBeChurn is for a stop that has lost its lines. It is true if the file was written during the search, and has been replaced or deleted again.
+// Beside a file that is replaced all the time, each look has such a loss.
+func (s stop) mayBeChurn(opened *source) bool {
+	return s.late && (opened == nil || opened.Info.File != s.file || !seemsEmptied(opened.Info))
 }
 
 // isOverwritten takes a file that has been met. It needs the rewrites to be sorted.
@@ -119,6 +128,7 @@ func (s *seen) lookAgain(r *search, end trail) (page, error) {
 	again.addStrays(strays, known)
 	s.wantsExtra = s.wantsExtra && s.extraLooks < mostExtraLooks
 	for i, at := range again.stops {
+		again.stops[i].late = true
 		again.stops[i].repeats, again.stops[i].overwritten = s.has(at.file), s.has(at.file) && !grown
 	}
 	return again, nil

@@ -38,7 +38,8 @@ type round struct {
 	// met sums up the files that the first round has met too.
 	met census
 	// doubted says that a file has lost its lines between the walk and its scan.
-	doubted atomic.Bool
+	// churned takes its place for a loss that may be churn.
+	doubted, churned atomic.Bool
 	// passedNew says that a file which the first round did not know has lines that rank as reported, but perhaps only because they were copied.
 	passedNew atomic.Bool
 	// passedRewritten says the same of a file that has been rewritten at some time.
@@ -104,7 +105,7 @@ func (r *search) runRound(most int64) (o *round, err error) {
 }
 
 func (o *round) run() error {
-	for !o.sources.exhausted() {
+	for churns := 0; !o.sources.exhausted(); {
 		batch, err := o.nextBatch()
 		if err == nil {
 			err = each(o.rt, batch, filesAtOnce, o.scanFile)
@@ -114,6 +115,9 @@ func (o *round) run() error {
 		}
 		if o.doubted.Swap(false) {
 			o.sources.seen.doubted, o.sources.seen.grown = true, true
+		}
+		if o.churned.Swap(false) && churns < mostLooks {
+			o.sources.seen.wantsExtra, o.sources.seen.grown, churns = true, true, churns+1
 		}
 	}
 	// Any file may have the newest line. And a copy's lines take their rank from the copy, so they can pass the cursor.
@@ -199,7 +203,12 @@ func (o *round) scanFile(c candidate) error {
 	}
 	s, err := o.open(c.at)
 	if err == nil && c.at.hasLost(s) {
-		if o.doubted.Store(true); s == nil || s.Info.File != c.at.file || seemsEmptied(s.Info) {
+		if c.at.mayBeChurn(s) {
+			o.churned.Store(true)
+		} else {
+			o.doubted.Store(true)
+		}
+		if s == nil || s.Info.File != c.at.file || seemsEmptied(s.Info) {
 			o.lostSince.Store(true)
 		}
 	}

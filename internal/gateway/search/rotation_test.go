@@ -315,30 +315,37 @@ func TestASearchComesToItsEndWhileFilesAreReplacedAllTheTime(t *testing.T) {
 	play(t, rig.Shape{Shards: 2}, 1, func(s *story) {
 		s.AddGateway("gateway-2")
 		s.service = s.OtherGateway("gateway-2").Searches
-		put := func(i int) {
-			s.Must(s.Write(catalog.Verb_VERB_PUT, fmt.Sprint("default/in/", i), 0, []byte("status\n")))
-		}
-		task.Each(s.Runtime, 4, 4, put)
 		s.Carry = func(ctx context.Context, from string, _ rpc.Message) error {
 			if from == "gateway-2" {
 				task.Sleep(ctx, s.Processes[from], 30*time.Millisecond)
 			}
 			return nil
 		}
-		ended := false
-		putting := task.Start(s.Runtime, func() (bool, error) {
-			for !ended {
-				task.Each(s.Runtime, 4, 4, put)
+		for kind := range 4 {
+			q, byRename := anyLine(), kind >= 2
+			q.Prefix, q.Newest = fmt.Sprint(kind, "/"), kind%2 == 1
+			replace := func(i int) {
+				key := fmt.Sprint(q.Prefix, i)
+				if s.Must(s.Write(catalog.Verb_VERB_PUT, "default/"+key, 0, []byte("status\n"))); byRename {
+					change(s.Cluster, catalog.Verb_VERB_RENAME, key, key+".position")
+				}
 			}
-			return true, nil
-		})
-		q := anyLine()
-		q.Prefix = "in/"
-		found, _, err := s.pages(q)
-		ended = true
-		_, _ = putting.Result()
+			s.Must(s.Append("default/"+q.Prefix+"log", []byte("wanted\n")))
+			task.Each(s.Runtime, 4, 4, replace)
+			ended := false
+			replacing := task.Start(s.Runtime, func() (bool, error) {
+				for !ended {
+					task.Each(s.Runtime, 4, 4, replace)
+				}
+				return true, nil
+			})
+			found, _, err := s.pages(q)
+			ended = true
+			_, _ = replacing.Result()
+			s.Check(err == nil && strings.Count(fmt.Sprint(found.records), "wanted") == 1, "under %s it found %q, and ended with %v", q.Prefix, found.records, err)
+			s.Check(kind > 0 || len(found.records) >= 1+4 && len(found.records) <= 1+2*4, "it found %q", found.records)
+		}
 		s.Carry = nil
-		s.Check(err == nil && len(found.records) >= 4 && len(found.records) <= 8, "it found %q, and ended with %v", found.records, err)
 	})
 }
 

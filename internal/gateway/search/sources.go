@@ -113,6 +113,7 @@ func (s *sources) takeOpened() (*source, error) {
 	case s.search.newest.passesOver(err):
 		return nil, nil
 	case err == nil && !s.byKey && at.hasLost(opened):
+		s.seen.doubt(at, opened)
 		err = s.listAgain(at)
 	}
 	return opened, err
@@ -120,7 +121,7 @@ func (s *sources) takeOpened() (*source, error) {
 
 // listAgain goes on behind a file that has lost its lines, as a new request would.
 func (s *sources) listAgain(at stop) error {
-	if s.seen.doubt(at); !at.hasOwnName() {
+	if !at.hasOwnName() {
 		return nil
 	}
 	t, err := decodeTrail(at.behind.trail)

@@ -38,6 +38,8 @@ type stop struct {
 	neighbours map[uint64]bool
 	// repeats says that the walk has met it in an earlier version, and overwritten that it comes again only because it has been rewritten.
 	repeats, overwritten bool
+	// late says that a later look has found it, and not the walk.
+	late bool
 }
 
 // page is some stops, and the place behind them.
