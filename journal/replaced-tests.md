@@ -2014,3 +2014,4 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - `TestOnlyLimitsOnMemoryShrinkInASmallCgroup` went with its code. The budget's tests lack its case that a limit which is no memory stays. The new test of a cluster's room draws only clusters with zones.
 - The fault tests' model knew no refusal of an S3 delete. It now allows the 409 of a guarded move, but only without an ETag, after an S3 read of that name, and for a file that has been written since its last put.
 - `TestNodesOfDifferentVersionsRefuseEachOtherAndSaySo` paused only the meta nodes, to keep a program from hearing of its mistake. It now asks every node, so all are paused.
+- `TestRejectedLinesHoldUpNoSoundOnes` waited for a failed request before its sound line. The bulk API answers 200 now, so it waits for a rejection.

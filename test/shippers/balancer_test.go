@@ -19,8 +19,8 @@ import (
 
 // balancer gives one shipper's requests to the gateways in turn, dead or alive, and repeats none itself.
 type balancer struct {
-	url                 string
-	successes, failures atomic.Int64
+	url                             string
+	successes, failures, rejections atomic.Int64
 	// losesAnswer has the next success go unheard, as when a gateway dies just after its commit.
 	losesAnswer atomic.Bool
 	// breaks is how many requests are still to be cut off before they reach a gateway.
@@ -51,6 +51,9 @@ func newBalancer(t *testing.T, gateways []string) *balancer {
 			response.Request.Context().Value(answeredKey{}).(func(int))(response.StatusCode)
 			if response.Request.Method != http.MethodPost || response.StatusCode == http.StatusUnauthorized {
 				return nil
+			}
+			if response.Header.Get("Quarry-Rejected") != "" {
+				b.rejections.Add(1)
 			}
 			if turn.Add(1); response.StatusCode/100 != 2 {
 				b.failures.Add(1)

@@ -21,7 +21,12 @@ func TestRejectedLinesHoldUpNoSoundOnes(t *testing.T) {
 		tooLongForAKey := strings.Repeat("x", 1100) + "\n"
 		_, err := io.WriteString(s.input, strings.Repeat(tooLongForAKey, 150))
 		must(t, err)
-		s.awaitFailures(t, 1)
+		testcluster.Eventually(t, testcluster.Timeout, func() error {
+			if s.rejections.Load() == 0 {
+				return fmt.Errorf("no line of %s has been rejected", s.name)
+			}
+			return nil
+		})
 		_, err = io.WriteString(s.input, "sound\n")
 		must(t, err)
 		testcluster.Eventually(t, testcluster.Timeout, func() error { return wantStored(t, cluster, s, "sound") })
