@@ -15,7 +15,7 @@ import (
 
 func TestAnOptionThatDoesNotApplyIsRefusedOrNamed(t *testing.T) {
 	t.Parallel()
-	v := newLogPage(t, "options")
+	v := newLogPage(t, "inapplicable")
 	v.post("a.log?append", `{"level":"info"}`+"\n")
 	for _, live := range []string{"", "&live=yes"} {
 		v.open("fields=level%3Dinfo&exact=yes&invert=yes" + live)
