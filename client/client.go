@@ -96,7 +96,7 @@ func New(cluster Cluster, options Options) (*Client, error) {
 		}
 	}
 	c := &Client{cluster: cluster, options: options, repeats: options.RetryFor > 0, retrySlots: make(chan struct{}, maxConcurrentRetries)}
-	c.clock = &clock{leads: map[int]time.Duration{}}
+	c.clock = &clock{leads: map[int]lead{}}
 	c.now = c.clock.now
 	c.batchBytes, c.batchCeiling, c.bodyPatience = new(atomic.Int64), new(atomic.Int64), new(atomic.Int64)
 	c.aliveSinceStall = new(atomic.Bool)

@@ -15,9 +15,14 @@ const leastPause = 30 * time.Second
 type clock struct {
 	missed atomic.Int64
 
-	mu sync.Mutex
-	// leads has the most by which each address has been ahead of now. Behind a balancer, it stands for many clocks.
-	leads map[int]time.Duration
+	mu    sync.Mutex
+	leads map[int]lead
+}
+
+// lead is the most by which an address has lately been ahead of now. Behind a balancer, it stands for many clocks.
+type lead struct {
+	by      time.Duration
+	heardAt time.Time
 }
 
 func (c *clock) now() time.Time { return time.Now().Add(time.Duration(c.missed.Load())) }
@@ -30,10 +35,12 @@ func (c *clock) hear(gateway int, answer *http.Response) {
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	lead := date.Sub(c.now())
-	if last, heard := c.leads[gateway]; heard && lead-last > leastPause {
-		c.missed.Add(int64(lead - last))
-	} else if !heard || lead > last {
-		c.leads[gateway] = lead
+	by := date.Sub(c.now())
+	switch last, heard := c.leads[gateway]; {
+	case heard && by-last.by > leastPause:
+		c.missed.Add(int64(by - last.by))
+		c.leads[gateway] = lead{last.by, time.Now()}
+	case !heard || last.by-by < leastPause || time.Since(last.heardAt) > leastPause: // One of the clocks may have been set.
+		c.leads[gateway] = lead{by, time.Now()}
 	}
 }

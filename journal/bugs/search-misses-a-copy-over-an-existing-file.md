@@ -19,3 +19,5 @@ and a rewritten file has lines that rank as reported. Puts alone change only the
 A cursor of the newest lines has eight more numbers. To them, a put with a later append to the same file looks like an emptied log.
 
 **Limit.** Lines that move from one existing file to the next during each of those looks can still be missed.
+
+**Left, by reading.** A search in pages, newest first, can end with `search_incomplete` for no reason, if a file that was once rewritten goes between two pages. And after eight looks at which late files were replaced, a search ends as done.

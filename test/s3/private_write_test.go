@@ -21,5 +21,6 @@ func TestAWriteWithAPrivateACLIsRefusedWhereAnyoneCouldReadIt(t *testing.T) {
 			}
 		}
 	}
+	b.native("POST", "source?rename="+*b.name+"/open/moved", nil, "X-Amz-Acl: private").Want(t, http.StatusBadRequest)
 	b.native("PUT", "open/native", nil, "X-Amz-Acl: private").Want(t, http.StatusBadRequest)
 }

@@ -12,7 +12,7 @@ import (
 )
 
 // WouldBePublic reports whether anyone could read what is written to a name. While the root group is
-// down no prefix can be opened, so the gateway's copy of the rules will do then.
+// out of reach it goes by the gateway's copy of the rules, as some tools send a private ACL with every write.
 func (s *Service) WouldBePublic(ctx context.Context, name string) (bool, error) {
 	if s.meta.CheckUp(roster.RootGroup) == nil {
 		if _, err := files.RosterWith(ctx, s.meta, entry.BucketOf(name)); err != nil {

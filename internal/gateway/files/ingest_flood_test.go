@@ -17,7 +17,8 @@ import (
 
 func TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot(t *testing.T) {
 	t.Parallel()
-	floodWithRecords(t, func(c *rig.Cluster, _, during *stretch, shedUnread int) {
+	floodWithRecords(t, func(c *rig.Cluster, start, during *stretch, shedUnread int) {
+		c.Check(start.refused < start.made/20, "as the flood began: %+v", start)
 		c.Check(during.refused == 0 && shedUnread > 0, "%d floods were shed unread, and of the steady appends %+v", shedUnread, during)
 	})
 }

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"net/http"
 	"slices"
 	"strings"
@@ -60,7 +61,7 @@ func (x *exchange) checkPrivacy(r *route) error {
 	if r.method == http.MethodGet || r.method == http.MethodHead || r.method == http.MethodDelete || x.name == "" || !httpheader.AsksForPrivacy(x.fields) {
 		return nil
 	}
-	public, err := x.Buckets.WouldBePublic(x.ctx, x.name)
+	public, err := x.Buckets.WouldBePublic(x.ctx, cmp.Or(x.query.Get("rename"), x.query.Get("link"), x.name))
 	if public {
 		return invalid("X-Amz-Acl cannot hide a file under a public prefix: choose another key, or send no ACL")
 	}
