@@ -2018,3 +2018,13 @@ Seed 71, strict, once, on a machine at a load of over 200. **Six of ten parts he
 | churn | 65 | 567,020 | **Failed:** the same gap in the feed, six times. And in 2 of 442 an attempt landed after its repeat had been refused, which is the open `append-outlives-a-simultaneous-refusal` |
 | a further run with the trail's load, and requests given up behind a proxy | 85 | 450,444 | Held |
 | a later run on d9e1b71e | 64 | 407,757 | **Failed** in 1 of 401, by that open bug |
+
+## The outside checks on 05ad365c
+
+Each ran once, on a machine at a load of 100 to 750, and was stopped before its end to leave the machine to CI.
+
+| run | result |
+|---|---|
+| the general check, seed 530917 | Every promise held in the ten parts that ended, of eleven |
+| the history check, seed 640211, strict | Nine parts ended, of ten. Four held. In five, one promise **failed** in 17 of 2,033 cases, each an S3 delete that got the 409 of [a guarded move](guarded-moves.md#tools-that-name-no-etag). The check's model is older than that guard. Whether each of them followed a download was not traced. Nothing else failed |
+| 60 new seeds of six simulations, 1000 to 1059, on an earlier commit | Seed 1013 of `TestSeeds` **failed** its budget of steps, 108,092 to 108,070, under a bad network with nine stores. It looks like `other-faults-exceed-the-budget` |
