@@ -14,6 +14,9 @@
 #                 if there are eight or more
 #   FAULT         such as "kill meta-1 40" or "freeze store-2 40": what to do to which node, and
 #                 after how many seconds. A frozen node is woken after 15 s.
+#   DELAY         such as 3ms: the least round trip between nodes, which loopback lacks, and
+#   JITTER        the mean of a random time on top. The run then ends with what the nodes sent to
+#                 each other. It needs Linux and Go, and the relay shares the driver's cores.
 set -eu
 quarry=${QUARRY:-$(dirname "$0")/../bin/quarry}
 dir=$(mktemp -d)
@@ -26,15 +29,30 @@ if [ "$own" -gt 0 ] && command -v taskset >/dev/null; then
 	driver="taskset -c $((first + cores - own))-$((first + cores - 1))"
 fi
 
-# shellcheck disable=SC2086
-XDG_CONFIG_HOME=$dir $servers "${SERVERS:-$quarry}" up --dir "$dir/cluster" --listen "${LISTEN:-127.0.0.1:7400}" ${UP_FLAGS:-} >"$dir/up.log" 2>&1 &
-up=$! fault='' victim=''
-trap 'set +e; kill $fault $up 2>/dev/null; kill -CONT $victim 2>/dev/null; wait $up; rm -rf "$dir"' EXIT
+up='' relay='' fault='' victim=''
+trap 'set +e; kill $fault $up $relay 2>/dev/null; kill -CONT $victim 2>/dev/null; wait $up $relay; rm -rf "$dir"' EXIT
 trap 'exit 130' INT TERM
-until grep -q '^ready' "$dir/up.log"; do
-	kill -0 $up 2>/dev/null || { cat "$dir/up.log" >&2; exit 1; }
-	sleep 0.2
-done
+
+start() {
+	: >"$dir/up.log"
+	# shellcheck disable=SC2086
+	XDG_CONFIG_HOME=$dir $servers "${SERVERS:-$quarry}" up --dir "$dir/cluster" --listen "${LISTEN:-127.0.0.1:7400}" ${UP_FLAGS:-} >"$dir/up.log" 2>&1 &
+	up=$!
+	until grep -q '^ready' "$dir/up.log"; do
+		kill -0 $up 2>/dev/null || { cat "$dir/up.log" >&2; exit 1; }
+		sleep 0.2
+	done
+}
+
+start
+if [ -n "${DELAY:-}${JITTER:-}" ]; then
+	kill $up && wait $up
+	go build -C "$(dirname "$0")/delay" -o "$dir/delay"
+	"$dir/delay" -move "$dir/cluster"
+	$driver "$dir/delay" -trip "${DELAY:-0}" -jitter "${JITTER:-0}" "$dir/cluster" >&2 &
+	relay=$!
+	start
+fi
 
 # FAULT shows how long a failure pauses writes; it has no gain to measure. It is off because the pause spoils the
 # other figures. Set it to time a failover. No journal entry treats it: see docs/performance.md, and
