@@ -163,6 +163,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [the batch as the unit: results as rows, short rows, brief witnesses](the-batch-as-the-unit.md)
 - [applying for a quarter of an hour](applying-for-long.md)
 - [measuring the rebuilt paths](rebuilding-the-paths.md), and [their last figures](the-rounds-last-figures.md)
+- [an append in four round trips](four-round-trips.md)
 
 ## Operating it
 
@@ -193,7 +194,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 
 ## What went wrong
 
-- [one file for each bug](bugs)
+- [one file for each bug](bugs/README.md)
 - [what their fixes cost](cost-of-the-fixes.md)
 - [every fault run](fault-runs.md)
 - [flakes in the packages' tests](unit-flakes.md)
