@@ -14,6 +14,7 @@
  * Without TAILS a witness is told of committed entries, and keeps their position, its point. That is the root group.
  * With TAILS it may also get the writes that follow a point of the leader's own term, before they are
  * committed. Each new leader seals a quorum against earlier terms, and adopts what it lacks of their tails.
+ * The leader may leave out the bytes of any of those, since what it has sent before is only a guess.
  * With FIRST_PANEL, OLD stands for all stores, and there are neither seals nor tails before the change.
  *
  * Each WITHOUT_ flag takes one rule out, and must give a counterexample.
@@ -60,11 +61,12 @@ bool backedUp;
 byte entries, termOf[8];
 byte writes, enters, leaves, recovers;	/* The entries of each kind. */
 byte point[STORES], kept[STORES], seal[STORES];	/* With TAILS, kept is the point and the tail. */
+byte hollow[STORES];	/* The entries of a tail whose bytes the store lacks. */
 byte latePoint, late;	/* A deposed leader's point and tail, still on their way. */
 byte answered;	/* The writes that clients have seen. */
 byte rollbacks, wipes, forgetter, forgotten, forgottenSeal;
 
-hidden byte k, asked, agreed, granted, best, spare;
+hidden byte k, omitted, asked, agreed, granted, best, spare;
 
 #define EACH(k, set) for (k : 0 .. STORES - 1) { if :: (set) >> k & 1 ->
 #define END :: else fi }
@@ -131,7 +133,7 @@ inline propose(kind) {
 
 /* Stores that are in the same panels are interchangeable, and sorting them saves most states. */
 #define exchange(a, b) spare = a; a = b; b = spare
-#define order(s, t) if :: kept[s] * 4 + seal[s] > kept[t] * 4 + seal[t] -> exchange(point[s], point[t]); exchange(kept[s], kept[t]); exchange(seal[s], seal[t]) :: else fi
+#define order(s, t) if :: kept[s] * 4 + seal[s] > kept[t] * 4 + seal[t] -> exchange(point[s], point[t]); exchange(kept[s], kept[t]); exchange(seal[s], seal[t]); exchange(hollow[s], hollow[t]) :: else fi
 inline sortStores() {
 #if WIPES == 0
 	order(1, 2);
@@ -161,6 +163,14 @@ inline sortStores() {
 #else
 #define ACCEPTS(s, l) (TERM(l) >= seal[s] && HOLDS(l, s) && COVERS(l, s))
 #endif
+/* Changes of the panel are checked with whole entries, which saves time. */
+#define MOST_OMITTED (CHANGES == 0 -> entries : 0)
+/* A store puts its own entry in the place of each bare stamp. */
+#ifdef WITHOUT_BYTES_FOR_STAMPS
+#define FILLS(s, latest, sent) true
+#else
+#define FILLS(s, latest, sent) PREFIX(omitted & (sent) & ~(latest), kept[s])
+#endif
 #ifdef WITHOUT_WAITING_FOR_TAILS
 #define AGREES(s) (HOLDS(group.log, s) && COVERS(group.log, s))
 #else
@@ -176,6 +186,7 @@ inline sortStores() {
 
 /* A store moves on to a point and a tail. Within a term it keeps a longer tail of the same log. */
 inline take(at, latest, sent) {
+	hollow[at] = (hollow[at] | omitted & sent & ~kept[at]) & ~latest;
 	kept[at] = (PREFIX(sent, kept[at]) && TERM(sent) == TERM(kept[at]) -> kept[at] : sent);
 	point[at] = (PREFIX(latest, point[at]) -> point[at] : latest);
 	kept[at] = kept[at] | point[at]
@@ -192,7 +203,7 @@ inline depose() {
 inline tellUpTo(end) {
 	agreed = 0;
 	EACH(k, asked) if
-		:: ACCEPTS(k, group.log) -> take(k, group.committed, end); agreed = agreed | 1 << k
+		:: ACCEPTS(k, group.log) && FILLS(k, group.committed, end) -> take(k, group.committed, end); agreed = agreed | 1 << k
 		:: else
 	fi END;
 	group.witnessed = (WRITE_QUORUM -> group.witnessed | end : group.witnessed)
@@ -209,6 +220,7 @@ inline hearPanel(from) {
 #endif
 			spare = (TERM(kept[k]) == TERM(group.log) -> spare | kept[k] : spare);
 			granted = granted | 1 << k;
+			assert(hollow[k] == 0);	/* No candidate could finish such a write. */
 #ifdef WITHOUT_ADOPTING
 			agreed = agreed | HOLDS(group.log, k) << k
 #else
@@ -315,7 +327,7 @@ active proctype World() {
 	}
 	:: atomic { wipes < WIPES && rollbacks == 0 && REFILLED ->
 		select(forgetter : 0 .. STORES - 1);
-		wipes++; forgotten = kept[forgetter]; forgottenSeal = seal[forgetter]; point[forgetter] = 0; kept[forgetter] = 0; seal[forgetter] = 0
+		wipes++; forgotten = kept[forgetter]; forgottenSeal = seal[forgetter]; point[forgetter] = 0; hollow[forgetter] = 0; kept[forgetter] = 0; seal[forgetter] = 0
 	}
 #ifdef WITHOUT_LEAVERS_MEMORY
 	:: d_step { !OLD_COUNTS -> EACH(k, OLD & ~NEW) kept[k] = 0 END; skip }
@@ -331,7 +343,10 @@ active proctype World() {
 		d_step { hearPanel(pick); pick = 0; sortStores() }
 	}
 	:: atomic { ESTABLISHED -> reach(MEMBERS(group.log)); d_step { tellUpTo(group.committed); sortStores() } }
-	:: atomic { ESTABLISHED && MAY_SEND_TAIL && group.log != group.committed -> reach(MEMBERS(group.log)); d_step { tellUpTo(group.log); sortStores() } }
+	:: atomic { ESTABLISHED && MAY_SEND_TAIL && group.log != group.committed ->
+		reach(MEMBERS(group.log)); select(pick : 0 .. MOST_OMITTED);
+		d_step { omitted = (1 << pick) - 1; pick = 0; tellUpTo(group.log); omitted = 0; sortStores() }
+	}
 	:: atomic { late != 0 ->
 		select(pick : 0 .. STORES - 1);
 		d_step {

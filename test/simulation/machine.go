@@ -49,6 +49,8 @@ type machine struct {
 	lost, unlisted bool
 	// forgotAt is when it last lost some of its disk for good, or zero.
 	forgotAt time.Duration
+	// witnessedBytes has the entries of tails that have ever reached it.
+	witnessedBytes map[tailEntryID]bool
 	// touched is set once a fault may have kept it from being heard.
 	touched bool
 	// The operator keeps it from starting; has added its successor; has asked for
@@ -127,7 +129,11 @@ func (m *machine) assemble() (*node.Node, error) {
 		m.founding = m.founding && err != nil
 		return n, err
 	case config.Store:
-		return node.NewStore(w, dir)
+		n, err := node.NewStore(w, dir)
+		if err == nil {
+			m.watchTails(n.Mux)
+		}
+		return n, err
 	case config.Gateway:
 		w.Network = interceptor{w.Network}
 		gateway, err := node.NewGateway(w, dir)

@@ -239,6 +239,9 @@ func plantedBugs() []plantedBug {
 		{"a new leader ignores the tails", wrongAnswer + `|` + lastMoment, []edit{
 			{"metadata/raftgroup/election.go", "if !g.sealed(need) {", "if false {"},
 		}},
+		{"a store trusts a stamp without its entry", `vouches for bytes that it never got`, []edit{
+			{"base/timeline/once.go", "return Stretch{}, false", "return s, true"},
+		}},
 		{"a tail is not saved", wrongAnswer + `|` + lastMoment, []edit{
 			{"storage/store/witness_save.go", "case answer.TailsUnsaved && w.saveInRing(ctx, changes) == nil:", "case answer.TailsUnsaved:"},
 		}},

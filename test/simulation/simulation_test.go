@@ -278,6 +278,7 @@ func requireExercised(t *testing.T, exercised map[string]int) {
 		"request: VERB_APPEND", "request: VERB_OVERWRITE", "request: VERB_RENAME", "request: VERB_LINK", "request: followed append",
 		"request: change done after a repeat", "request: long, slow read", "request: repack refused", "repack: swap",
 		"check: lifetime of a mortal chunk", "check: repeat of a success", "check: repeat of a refusal", "check: move of a growing log", "check: prompt answer", "check: replicas compared",
+		stampTaken, stampRefused, gapBridged,
 		"check: contested repack", "check: gap punched out", "check: append in a batch", "check: restart with hot files",
 		"check: settled in 4+2", "check: settled in 6+3", "check: gap in a stripe", "check: mended stripe",
 		"repack: compressed chunk, since cut", "check: cold under a rule",

@@ -65,3 +65,6 @@ const UnreadFiles = Hardening
 
 // KeptText has ingest decode a declared charset, read more forms of a record's time, and keep the unknown fields that stand in place of an OTLP value.
 const KeptText = Hardening
+
+// EntriesOnce has a leader send a witness only the stamps of the entries that it has sent before.
+const EntriesOnce = Hardening

@@ -32,14 +32,20 @@ func (p *Points) end(group uint32) (point *Point, index, stamp uint64) {
 	return point, point.GetIndex(), point.GetStamp()
 }
 
+// LastIndex returns that of the last entry that a store has of a group, or zero.
+func (p *Points) LastIndex(group uint32) uint64 {
+	_, index, _ := p.end(group)
+	return index
+}
+
 // Keeps reports whether a store has answered with just what an update says.
 func (p *Points) Keeps(u *Update) bool {
 	point, index, stamp := p.end(u.Latest.Group)
 	return point.IsEntryOf(u.Latest) && index == u.Stretch().LastIndex() && u.Stretch().Has(index, stamp)
 }
 
-// IsContinuedBy reports whether an update includes the last entry that a store has. The store then takes it without a check of its point.
+// IsContinuedBy reports whether an update names the last entry that a store has. The store then takes it without a check of its point.
 func (p *Points) IsContinuedBy(u *Update) bool {
 	point, index, stamp := p.end(u.Latest.Group)
-	return point.SharesTerm(u.Latest) && u.Stretch().Has(index, stamp)
+	return point.SharesTerm(u.Latest) && u.Passes(index, stamp)
 }

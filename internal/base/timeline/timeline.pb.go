@@ -373,9 +373,10 @@ func (x *Tail) GetEntries() []*TailEntry {
 
 // TailEntry is an entry of the log, which only the group's replicas can read or make.
 type TailEntry struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Stamp         uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
-	Encrypted     []byte                 `protobuf:"bytes,2,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Stamp uint64                 `protobuf:"fixed64,1,opt,name=stamp,proto3" json:"stamp,omitempty"`
+	// In an update, it is left out if the store has been sent it before. That needs protocol.EntriesOnce.
+	Encrypted     []byte `protobuf:"bytes,2,opt,name=encrypted,proto3" json:"encrypted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -808,8 +809,10 @@ type Update struct {
 	CheckedTail *Tail `protobuf:"bytes,6,opt,name=checked_tail,json=checkedTail,proto3" json:"checked_tail,omitempty"`
 	// The leader has found that point's very entry, with its stamp. It needs protocol.Safeguards.
 	HasCheckedEntry bool `protobuf:"varint,1000,opt,name=has_checked_entry,json=hasCheckedEntry,proto3" json:"has_checked_entry,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The stamps of the entries just before latest, which are all of its term. It needs protocol.EntriesOnce.
+	EarlierStamps []uint64 `protobuf:"fixed64,210,rep,packed,name=earlier_stamps,json=earlierStamps,proto3" json:"earlier_stamps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Update) Reset() {
@@ -891,6 +894,13 @@ func (x *Update) GetHasCheckedEntry() bool {
 	return false
 }
 
+func (x *Update) GetEarlierStamps() []uint64 {
+	if x != nil {
+		return x.EarlierStamps
+	}
+	return nil
+}
+
 var File_internal_base_timeline_timeline_proto protoreflect.FileDescriptor
 
 const file_internal_base_timeline_timeline_proto_rawDesc = "" +
@@ -955,7 +965,7 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12+\n" +
 	"\x05seals\x18\x02 \x03(\v2\x15.quarry.timeline.SealR\x05seals\x12\x16\n" +
 	"\x06urgent\x18< \x01(\bR\x06urgent\x12\x15\n" +
-	"\x05brief\x18\xd8\t \x01(\bR\x05brief\"\xca\x02\n" +
+	"\x05brief\x18\xd8\t \x01(\bR\x05brief\"\xf2\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +
@@ -963,7 +973,8 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x06refill\x18\x04 \x01(\bR\x06refill\x124\n" +
 	"\aentries\x18\x05 \x03(\v2\x1a.quarry.timeline.TailEntryR\aentries\x128\n" +
 	"\fchecked_tail\x18\x06 \x01(\v2\x15.quarry.timeline.TailR\vcheckedTail\x12+\n" +
-	"\x11has_checked_entry\x18\xe8\a \x01(\bR\x0fhasCheckedEntryJ\x04\b<\x10=*\x8e\x01\n" +
+	"\x11has_checked_entry\x18\xe8\a \x01(\bR\x0fhasCheckedEntry\x12&\n" +
+	"\x0eearlier_stamps\x18\xd2\x01 \x03(\x06R\rearlierStampsJ\x04\b<\x10=*\x8e\x01\n" +
 	"\tObjection\x12\x12\n" +
 	"\x0eOBJECTION_NONE\x10\x00\x12\x1c\n" +
 	"\x18OBJECTION_TOO_FEW_STORES\x10\x01\x12\x19\n" +

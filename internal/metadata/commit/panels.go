@@ -23,6 +23,8 @@ type Config struct {
 	Find func(store string) (string, error)
 	// IsHardDisk tells the stores that are asked last. It must not block.
 	IsHardDisk func(store string) bool
+	// SendsOnce reports whether the cluster has reached protocol.EntriesOnce. It must not block.
+	SendsOnce func() bool
 	// Key is known to the meta nodes alone.
 	Key []byte
 	// Identity may be nil, and may hold ExcludedStoresFile.

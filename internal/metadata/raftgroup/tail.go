@@ -107,6 +107,25 @@ func (h *Host) Tail(group uint32) (u *timeline.Update) {
 	return u
 }
 
+// StampsBefore returns those of the entries from an index up to a point's, which it leaves out.
+// It returns nil unless this node's replica has them all, and the point's, in the point's term.
+func (h *Host) StampsBefore(p *timeline.Point, from uint64) (stamps []uint64) {
+	g := h.group(p.Group)
+	g.look(func() {
+		if !g.hasTail(p, &timeline.Tail{LastIndex: p.Index, LastStamp: p.Stamp}) {
+			return
+		}
+		for index := from; index < p.Index; index++ {
+			term, stamp, found := g.entryAt(index)
+			if stamps = append(stamps, stamp); !found || term != p.Term {
+				stamps = nil
+				return
+			}
+		}
+	})
+	return stamps
+}
+
 // proposeSecret begins each term, and follows each removal. So a former member can neither read a tail nor forge one.
 func (g *group) proposeSecret() {
 	if !g.host.config.ElectsWithPanel(g.id) {

@@ -17,6 +17,7 @@
 //     position: only commands, of that position's term, and at most 1 MiB. They are encrypted and authenticated with
 //     a secret from the shard's log, which changes with each term and each removal of a replica. Everything else, and
 //     all of the root group, is told as a position once it is applied, which takes a round more.
+//   - A call has only the stamps of the entries that the store has been sent before. A store that lacks one takes nothing.
 //
 // # A read asks the witnesses too
 //
