@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/maintenance/inspect"
 	"fernhill.example/quarry/internal/maintenance/members"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -76,12 +77,13 @@ func (o *operator) goBackAcrossASplit() {
 		o.retryOn(m, members.Operator.Drain)
 		former := o.awaitCells(1).PlannedPanel(0)
 		o.retryOn(m, members.Operator.Undrain)
-		swap, heal := copyMachines(o.with(config.Meta)), func() {}
+		swap, heal, joint := copyMachines(o.with(config.Meta)), func() {}, false
 		if o.sleepBetween(0, 3*time.Second); o.world.Chance(0.8) {
 			heal = o.cutStores(func(store string) bool { return slices.Contains(former, store) })
 			o.sleep(100 * time.Millisecond)
-			if later := copyMachines(o.with(config.Meta)); o.allPanelsNeed(former) { // The former panel has nothing against this copy, unless it is told.
-				swap = later
+			later := copyMachines(o.with(config.Meta))
+			if panels, err := o.panels(); err == nil && allNeed(panels, former) { // The former panel has nothing against this copy, unless it is told.
+				swap, joint = later, slices.ContainsFunc(panels, witness.IsJoint)
 			}
 		}
 		o.sleepBetween(0, oneOf(o.world, time.Second, 40*time.Second))
@@ -100,9 +102,23 @@ func (o *operator) goBackAcrossASplit() {
 		// The former panel knows of nothing later, so nothing later may have been acknowledged.
 		o.record.exercised[wentOnAfterASplit]++
 		heal()
-		o.sleep(15 * time.Second)
+		if o.sleep(15 * time.Second); joint {
+			o.giveUpWhatNewMembersKnow()
+		}
 	}
 	o.over = true
+}
+
+// giveUpWhatNewMembersKnow follows a copy with a joint panel. Its new members were within reach after the copy, and may have heard
+// of changes that no client has. A group then stops, as docs/guarantees.md says. The checkers allow the recovery no loss.
+func (o *operator) giveUpWhatNewMembersKnow() {
+	if status, _ := o.status(); status.OutdatedGroups == 0 {
+		return
+	}
+	o.note("the operator gives up what only the new members know")
+	if err := o.tell(func(ctx context.Context, g *node.Gateway) error { return g.Operator().AcceptLoss(ctx) }); err != nil {
+		o.world.Fail(err)
+	}
 }
 
 func (c *cluster) metaReports() ([]*inspect.Report, error) {
@@ -111,13 +127,23 @@ func (c *cluster) metaReports() ([]*inspect.Report, error) {
 	})
 }
 
-// allPanelsNeed reports whether no replica has left a panel for good.
-func (c *cluster) allPanelsNeed(stores []string) bool {
+// panels returns that of each replica which has one.
+func (c *cluster) panels() (panels []*timeline.Panel, _ error) {
 	reports, err := c.metaReports()
-	return err == nil && !slices.ContainsFunc(reports, func(r *inspect.Report) bool {
-		return slices.ContainsFunc(r.GetGroups(), func(g *inspect.GroupReport) bool {
-			return g.Panel != nil && !slices.Equal(g.Panel.Members, stores) && !slices.Equal(g.Panel.Former, stores)
-		})
+	for _, r := range reports {
+		for _, g := range r.GetGroups() {
+			if g.Panel != nil {
+				panels = append(panels, g.Panel)
+			}
+		}
+	}
+	return panels, err
+}
+
+// allNeed reports whether no replica has left a panel for good.
+func allNeed(panels []*timeline.Panel, stores []string) bool {
+	return !slices.ContainsFunc(panels, func(p *timeline.Panel) bool {
+		return !slices.Equal(p.Members, stores) && !slices.Equal(p.Former, stores)
 	})
 }
 
