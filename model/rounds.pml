@@ -99,17 +99,32 @@ active proctype Leader() {
 
 #else
 
-#define CHECKS 3
+#define CHECKS 2
+#define PEERS 4
+#ifdef JITTER
+#define PAUSES 1
+#else
+#define PAUSES 2
+#endif
 
-byte now, believed;	/* The true time, and the node's. */
+/*
+ * Here the group has four followers. The node's own clock stands at zero, and that of follower 0 may too. A write is in time
+ * if the node has heard, since its request, from as many right clocks as any majority must have. What it makes of those is left out.
+ */
+byte now, heard[PEERS];	/* The true time, and the latest that each follower has told. */
+bit wrongClock;
 
 /* A write's check is the one that was forming when its notice came, or else when it came itself. */
 typedef Write { mtype state = absent; byte sentAt; byte check }
 Write write[2];
 
-/* An answer has the time of the follower that gives it. The node remembers only the latest check that was answered. */
-byte asked, confirmed, told[CHECKS + 1];
-bool given[CHECKS + 1];
+/*
+ * Every follower is asked, and any may be slow or lose a question. An answer has the time of the follower that gives it.
+ * The node remembers only the latest check that each has answered, so a later answer serves an earlier check too.
+ */
+byte asked, answered[PEERS];
+typedef Answer { byte check; byte time }
+Answer onItsWay[PEERS];
 
 #ifdef WITHOUT_CHECK_AFTER_THE_NOTICE
 #define JOINED (asked > 0 -> asked : 1)
@@ -121,29 +136,40 @@ bool given[CHECKS + 1];
 #else
 #define SHARED (write[0].check > write[1].check -> write[0].check : write[1].check)
 #endif
-#ifdef WITHOUT_ANSWER_BEFORE_THE_STAMP
+#define REACHED(times, least) ((times[0] >= least) + (times[1] >= least) + (times[2] >= least) + (times[3] >= least))
+#if defined(WITHOUT_ANSWER_BEFORE_THE_STAMP)
 #define CHECKED(check) (asked >= check)
+#elif defined(WITHOUT_MAJORITY_OF_ANSWERS)
+#define CHECKED(check) (REACHED(answered, check) >= 1)
+#elif defined(WITHOUT_NUMBERED_ANSWERS)
+#define CHECKED(check) (REACHED(answered, check) >= 1 && REACHED(answered, 1) >= 2)
 #else
-#define CHECKED(check) (confirmed >= check)
+#define CHECKED(check) (REACHED(answered, check) >= 2)
 #endif
+#define IN_TIME(w) (REACHED(heard, write[w].sentAt) >= 2 - wrongClock)
 
 #define SEND(w) d_step { write[w].state == absent -> write[w].state = waiting; write[w].sentAt = now }
 #define HEAR(w) d_step { write[w].state == waiting -> write[w].state = begun; write[w].check = JOINED }
-#define STAMP(w) d_step { write[w].state == begun && CHECKED(write[w].check) -> assert(believed >= write[w].sentAt); write[w].state = done }
-#define GIVE(n) d_step { asked >= n && !given[n] -> given[n] = true; told[n] = now }
-#define TAKE(n) d_step { given[n] && confirmed < n -> confirmed = n; believed = (told[n] > believed -> told[n] : believed) }
+#define STAMP(w) d_step { write[w].state == begun && CHECKED(write[w].check) -> assert(IN_TIME(w)); write[w].state = done }
+#define GIVE(p, n) d_step { asked >= n && answered[p] < n && !onItsWay[p].check -> onItsWay[p].check = n; onItsWay[p].time = (p == 0 && wrongClock -> 0 : now) }
+#define TAKE(p) d_step { onItsWay[p].check -> answered[p] = onItsWay[p].check; heard[p] = onItsWay[p].time; onItsWay[p].check = 0; onItsWay[p].time = 0 }
+#define FOLLOW(p) GIVE(p, 1) :: GIVE(p, 2) :: TAKE(p)
 
 active proctype Leader() {
+	if :: wrongClock = 0 :: wrongClock = 1 fi;
 	do
-	:: d_step { now < 3 -> now++ }	/* While the node is paused. */
-	:: SEND(0) :: SEND(1) :: HEAR(0) :: HEAR(1)
+	:: d_step { now < PAUSES -> now++ }	/* While the node is paused. */
 	:: d_step { asked < CHECKS -> asked++ }
-	:: GIVE(1) :: GIVE(2) :: GIVE(3) :: TAKE(1) :: TAKE(2) :: TAKE(3)
-	:: STAMP(0) :: STAMP(1)
+	:: SEND(0) :: HEAR(0) :: STAMP(0) :: FOLLOW(0) :: FOLLOW(1)
+#ifdef JITTER	/* One write, and any follower may come first. Otherwise there are two writes, and two followers are silent. */
+	:: FOLLOW(2) :: FOLLOW(3)
+#else
+	:: SEND(1) :: HEAR(1) :: STAMP(1)
 	:: d_step { write[0].state == begun && write[1].state == begun && CHECKED(SHARED) ->
-		assert(believed >= write[0].sentAt && believed >= write[1].sentAt);
+		assert(IN_TIME(0) && IN_TIME(1));
 		write[0].state = done; write[1].state = done
 	}
+#endif
 	od
 }
 

@@ -32,6 +32,8 @@ type cluster struct {
 	coder    *slab.ErasureCoder
 	// onGrid is set by RunOnTheGrid.
 	onGrid bool
+	// suspending is set by RunSuspendedLeaders, and stamping around each suspension.
+	suspending, stamping bool
 	// requests counts those that have reached a gateway.
 	requests uint64
 	// long is set in a run that outlasts the receipts, and lull while its clients take it easy.

@@ -73,6 +73,9 @@ func (l *load) run() {
 	if l.priming {
 		jobs = append(jobs, l.keepPriming)
 	}
+	if l.suspending {
+		jobs = append(jobs, l.checkStamps)
+	}
 	if l.hasty {
 		jobs = append(jobs, l.keepHasty)
 	}

@@ -44,6 +44,8 @@ const (
 	withAPrimer = `lost with a primer`
 	// Nor this, which sends one to TestOnTheGrid.
 	onTheGrid = `lost on the grid`
+	// Only TestSuspendedLeaders can find this.
+	staleStamp = `stamped before its request`
 	// Only TestRetention can find this.
 	brokenRetention = `got round the retention`
 	// Only TestTrash and TestUpgrading can find this.
@@ -233,6 +235,9 @@ func plantedBugs() []plantedBug {
 			{"metadata/commit/rounds.go", "func (r *Rounds[R]) isEmpty()", "func (r *Rounds[R]) Flows() bool { return r.isOnGrid(r.rt.Elapsed()) }\n\nfunc (r *Rounds[R]) isEmpty()"},
 			{"metadata/meta/witnessed.go", "return s.panels.Read(", "if len(queries) > 0 && s.rounds.Flows() {\nreturn s.host.Peek(group)\n}\nreturn s.panels.Read("},
 		}},
+		{"any earlier check of the time serves a stamp", staleStamp, []edit{
+			{"metadata/commit/rounds.go", "case p.Dated && n != nil:", "case p.Dated:\np.Checked = 1\ncase p.Dated && n != nil:"},
+		}},
 		{"stores forget what they have witnessed", wrongAnswer + `|` + wrongFolders, []edit{
 			{"storage/store/witness_save.go", "if w.saved[file] >= changes {", "if w.saved[file] >= changes || true {"},
 		}},
@@ -342,6 +347,8 @@ func TestPlantedBugs(t *testing.T) {
 				test = "TestWrongFolders$"
 			} else if strings.Contains(bug.caughtAs, withAPrimer) {
 				test = "TestPriming$"
+			} else if bug.caughtAs == staleStamp {
+				test = "TestSuspendedLeaders$"
 			} else if bug.caughtAs == brokenRetention {
 				test = "TestRetention$"
 			} else if strings.Contains(bug.caughtAs, wrongTrash) {

@@ -16,8 +16,9 @@
 //     node proposes them together, so they share its packets and every replica's fsync. A shard that is slow or has a
 //     new leader is retried by itself, and delays no other.
 //   - From 10,000 appends a second on, a delete waits for the next batch and shares its round.
-//   - The shards of a busy cell have one leader, which has at most two rounds under way. All that comes meanwhile,
-//     from all gateways, is the next round: one entry for each shard, in one write to each log.
+//   - The shards of a busy cell have one leader, which has two rounds under way, besides those that a slow network
+//     holds. All that comes meanwhile, from all gateways, is the next round: one entry for each shard, in one write to
+//     each log.
 //   - Several busy gateways start their batches on a common grid of the clock, so that their commits meet in one
 //     round, and one check of the time serves them. While reads are many, their confirmations leave with that round
 //     too, and so do repacks. A lone gateway's rounds are shared from 10,000 appends a second on. No answer depends

@@ -35,6 +35,8 @@ type stage struct {
 	rt     task.Runtime
 	rounds *Rounds[*request]
 	mishap float64
+	// trip and jitter lengthen each way there and back, and so each check and round.
+	trip, jitter time.Duration
 
 	checks                           [][]uint32
 	answered                         uint64
@@ -65,11 +67,18 @@ func play(t *testing.T, seed uint64, mishap float64, script func(*stage)) *stage
 
 func (s *stage) sleep(d time.Duration) { task.Sleep(context.Background(), s.rt, d) }
 
+func (s *stage) delay() time.Duration {
+	if s.trip == 0 {
+		return 0
+	}
+	return s.world.Between(s.trip, s.trip+s.jitter)
+}
+
 func (s *stage) checkTime(groups []uint32, answered func()) uint64 {
 	s.checks = append(s.checks, slices.Clone(groups))
 	number := uint64(len(s.checks))
 	if !s.world.Chance(s.mishap) {
-		s.rt.AfterFunc(checkTime, func() {
+		s.rt.AfterFunc(checkTime+s.delay(), func() {
 			s.answered = max(s.answered, number)
 			answered()
 		})
@@ -86,7 +95,7 @@ func (s *stage) propose(round []Proposal[*request], end func()) {
 			underWay++
 		}
 	}
-	if underWay > roundsAtOnce {
+	if underWay > roundsAtOnce+int((s.trip+s.jitter)/companyWait) {
 		s.t.Errorf("%d rounds are under way", underWay)
 	}
 	for _, p := range round {
@@ -100,7 +109,7 @@ func (s *stage) propose(round []Proposal[*request], end func()) {
 		s.proposed, s.longestWait = s.proposed+1, max(s.longestWait, now-r.cameAt)
 	}
 	if !s.world.Chance(s.mishap) {
-		s.rt.AfterFunc(roundTime, func() {
+		s.rt.AfterFunc(roundTime+s.delay(), func() {
 			delete(s.leftAt, number)
 			end()
 		})
@@ -115,7 +124,7 @@ func (s *stage) batch(grid time.Duration) {
 	if announced {
 		s.rounds.Announce(notice, []uint32{group}, grid)
 	}
-	if s.sleep(storeTime + s.world.Between(0, spreadOfGatewaysOnTheGrid)); s.world.Chance(s.mishap) {
+	if s.sleep(storeTime + s.delay() + s.world.Between(0, spreadOfGatewaysOnTheGrid)); s.world.Chance(s.mishap) {
 		return
 	}
 	if r.cameAt = s.rt.Elapsed(); !announced {
@@ -161,6 +170,20 @@ func TestOffTheGridNothingWaitsUnlessTwoRoundsAreUnderWay(t *testing.T) {
 	})
 	if s.longestWait > 0 || s.unchecked > 0 {
 		t.Errorf("one waited for %v, and %d left unchecked", s.longestWait, s.unchecked)
+	}
+}
+
+func TestOnASlowNetworkNoProposalLeavesUncheckedOrWaitsForARoundsWay(t *testing.T) {
+	for seed := range uint64(12) {
+		s := play(t, seed, 0, func(s *stage) {
+			s.trip, s.jitter = time.Duration(1+seed%4)*2*time.Millisecond, time.Duration(seed%3)*2*time.Millisecond
+			s.beat(1)
+			s.unchecked, s.longestWait = 0, 0 // By now it knows the round trip.
+			s.beat(1)
+		})
+		if s.unchecked > 0 || s.longestWait > testGrid+companyWait+s.jitter || len(s.checks) > 2*testBeats*5/4 {
+			t.Errorf("seed %d: %d left unchecked, one waited for %v, and there were %d checks", seed, s.unchecked, s.longestWait, len(s.checks))
+		}
 	}
 }
 

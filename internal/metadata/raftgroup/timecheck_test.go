@@ -2,6 +2,8 @@ package raftgroup_test
 
 import (
 	"context"
+	"math/bits"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,6 +31,21 @@ func TestEachCheckOfTheTimeIsAskedAfterItsCall(t *testing.T) {
 		}
 		c.sleep(100 * time.Millisecond)
 		c.check(asked == wanted && answered == checks, "%d checks were asked and %d answered, and the last notice waits for %d", asked, answered, wanted)
+	})
+}
+
+func TestAnyMajorityAnswersACheckOfTheTimeAndNoMinorityDoes(t *testing.T) {
+	play(t, 5, func(c *cluster) {
+		leader := c.settle(c.nodes...)
+		for silent := range uint(1 << 4) { // A bit for each follower.
+			followers, answered := slices.DeleteFunc(slices.Clone(c.nodes), func(n *node) bool { return n == leader }), false
+			c.overhear = func(_ string, e *raftgroup.Envelope) bool {
+				return e.AnsweredTimeCheck != 0 && silent>>slices.IndexFunc(followers, func(n *node) bool { return n.id == e.From })&1 == 1
+			}
+			c.on(leader, func(context.Context) { leader.host.CheckTime([]uint32{theGroup}, func() { answered = true }) })
+			c.sleep(10 * time.Millisecond)
+			c.check(answered == (bits.OnesCount(silent) <= 2), "with the followers %04b silent, the check is answered: %v", silent, answered)
+		}
 	})
 }
 
