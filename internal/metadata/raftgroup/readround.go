@@ -3,8 +3,12 @@ package raftgroup
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
+
+	"fernhill.example/quarry/internal/base/health"
+	"fernhill.example/quarry/internal/base/task"
 )
 
 const (
@@ -12,20 +16,26 @@ const (
 	maxApplyingRounds = 16
 	// One round in wideEvery asks all members from the start, to find who is quickest now.
 	wideEvery = 32
+	// These bound how long a round waits for the quickest quorum before it asks all, and so what a follower that stalls can cost it.
+	leastNarrow, longestNarrow = 2 * time.Millisecond, 100 * time.Millisecond
 )
 
 // reads are a leader's rounds of ReadIndex, in which a quorum confirms that it still leads.
-// One round is asking at a time, and all readers who come meanwhile share the next. A round
-// first asks only the quickest followers, and is widened to all if they are slow: a hedged request.
+// All readers who come while one is asking share the next. That begins when the first is confirmed, or with the group's next
+// entry, whose envelope it shares. A round first asks only the quickest followers, and is widened to all if they are slow: a hedged request.
 type reads struct {
 	// rounds have been formed, and the one numbered confirmed was the last that a quorum answered.
 	rounds, confirmed uint64
 
-	forming  *readRound
+	forming *readRound
+	// asking is the latest round that waits for its quorum, or nil. earlier are the others, in their order.
 	asking   *readRound
+	earlier  []*readRound
 	applying []*readRound // confirmed, and waiting for their index to be applied
 	// quickest are the voters whose answers confirmed the last round.
 	quickest []uint64
+	// hedging is set with the first round.
+	hedging *hedging
 	// moved, unless it is nil, is closed when more has been applied, or the term ends.
 	moved chan struct{}
 }
@@ -51,8 +61,16 @@ type readRound struct {
 	// Until a round is wide it asks only the quickest, and keeps the others' heartbeats here.
 	wide     bool
 	heldBack []reply
-	// stopHedge is set if a timer is to widen the round for the commands that wait on it.
-	stopHedge func()
+	// widenedAt is zero unless it has held some back for too long. stopHedge is set if a timer was to see to that.
+	askedAt, widenedAt time.Duration
+	stopHedge          func()
+}
+
+// hedging widens the rounds that are late.
+type hedging struct {
+	rt       task.Runtime
+	patience *health.Patience
+	widen    func(late *readRound)
 }
 
 // join returns the round that a reader who comes now must wait for.
@@ -76,13 +94,28 @@ func (l *leadership) advanceReads(applied *State) {
 		close(r.applying[0].done)
 		r.applying = r.applying[1:]
 	}
-	if r.asking == nil && r.forming != nil && len(r.applying) < maxApplyingRounds {
-		r.asking, r.forming = r.forming, nil
-		l.askForRead()
+	if r.asking == nil {
+		l.beginForming()
 	}
 }
 
-// askForRead has the library ask the followers about the round that is under way, if there is one.
+// beginForming starts the next round, if there is one. The leader must have applied an entry of its term.
+func (l *leadership) beginForming() {
+	r := &l.reads
+	if r.forming == nil || len(r.earlier)+len(r.applying) >= maxApplyingRounds {
+		return
+	}
+	if r.asking != nil {
+		r.earlier = append(r.earlier, r.asking)
+	}
+	round, h := r.forming, r.hedging
+	r.asking, r.forming, round.askedAt = round, nil, h.rt.Elapsed()
+	if l.askForRead(); !round.wide {
+		round.stopHedge = h.rt.AfterFunc(h.patience.Value(), func() { h.widen(round) })
+	}
+}
+
+// askForRead has the library ask the followers about the rounds that are under way, if there are any.
 func (l *leadership) askForRead() {
 	r := &l.reads
 	if r.asking == nil {
@@ -106,37 +139,59 @@ func (r *reads) holdsBack(to uint64, f *follower, heartbeat *Message) bool {
 	return true
 }
 
-// widen returns the heartbeats that the round under way has held back, for the caller to send.
+// widen returns the heartbeats that the rounds under way have held back, for the caller to send.
 func (r *reads) widen() (heldBack []reply) {
-	if r.asking != nil {
-		heldBack = r.asking.heldBack
-		r.asking.wide, r.asking.heldBack = true, nil
+	if r.asking == nil {
+		return nil
+	}
+	for _, round := range append(r.earlier, r.asking) {
+		if len(round.heldBack) > 0 {
+			heldBack, round.widenedAt = round.heldBack, r.hedging.rt.Elapsed() // The latest stand for all.
+		}
+		round.wide, round.heldBack = true, nil
 	}
 	return heldBack
 }
 
+// readConfirmed ends the asking of a round, and of those before it.
 func (l *leadership) readConfirmed(read raft.ReadState, applied *State) {
-	r := &l.reads
-	if r.asking == nil || r.asking.number != binary.LittleEndian.Uint64(read.RequestCtx) {
-		return
+	r, number := &l.reads, binary.LittleEndian.Uint64(read.RequestCtx)
+	for r.asking != nil && r.confirmed < number {
+		round := r.asking
+		if len(r.earlier) > 0 {
+			round, r.earlier = r.earlier[0], r.earlier[1:]
+		} else {
+			r.asking = nil
+		}
+		round.index, r.confirmed, r.applying = read.Index, round.number, append(r.applying, round)
+		if round.stopHedge != nil {
+			round.stopHedge()
+		}
+		if l.findQuickest() && round.widenedAt != 0 { // The time that a stalled follower has cost says nothing about the next round.
+			round.askedAt = round.widenedAt
+		}
+		r.hedging.patience.Note(r.hedging.rt.Elapsed() - round.askedAt)
 	}
-	r.asking.index, r.confirmed = read.Index, r.asking.number
-	if r.asking.stopHedge != nil {
-		r.asking.stopHedge()
-	}
-	r.quickest = r.quickest[:0]
-	for _, node := range l.known.members.voters {
-		if l.followers[node].read == l.own().read {
-			r.quickest = append(r.quickest, node)
+	l.advanceReads(applied)
+}
+
+// findQuickest reports whether one of them is new.
+func (l *leadership) findQuickest() (changed bool) {
+	r, voters := &l.reads, l.known.members.voters
+	answered := quorumValue(voters, func(node uint64) (uint64, RecoveryState) { return l.followers[node].read, Confirmed })
+	var quickest []uint64
+	for _, node := range voters {
+		if l.followers[node].read >= answered {
+			quickest, changed = append(quickest, node), changed || !slices.Contains(r.quickest, node)
 		}
 	}
-	r.applying, r.asking = append(r.applying, r.asking), nil
-	l.advanceReads(applied)
+	r.quickest = quickest
+	return changed
 }
 
 func (r *reads) fail(err error) {
 	r.wake()
-	for _, round := range append(r.applying, r.asking, r.forming) {
+	for _, round := range slices.Concat(r.applying, r.earlier, []*readRound{r.asking, r.forming}) {
 		if round != nil {
 			round.err = err
 			close(round.done)

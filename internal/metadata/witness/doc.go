@@ -10,8 +10,9 @@
 // # A change is witnessed before it is answered
 //
 //   - A leader holds back the answer to a change until a majority of the panel has it on disk: either a committed
-//     position at or after it, or the entry itself. All changes that wait share a call. After 10 ms two more members
-//     are told too, after 50 ms all, and one that was late goes to the end of the line. Commands whose loss harms
+//     position at or after it, or the entry itself. All changes that wait share a call. After twice the usual time, and
+//     10 ms at least, two more members are told too, and from 50 ms on all. One that was late goes to the end of the line.
+//     Commands whose loss harms
 //     nobody do not wait, such as the renewal of a lease or a note that some cleaning up is done.
 //   - A shard's leader sends users' changes while the logs write them. A store keeps them as a tail after its
 //     position: only commands, of that position's term, and at most 1 MiB. They are encrypted and authenticated with
