@@ -24,7 +24,7 @@ Of two renames that block each other at 600 ms a commit, the one that gives way 
 A refusal that no shard has made (a missing bucket, a copy's missing source), or that another shard has made (a rename onto a retained file), is recorded by a `Recall` before it is answered.
 The root group keeps a refused attempt as a subject of its key's own.
 
-**Still open.** 1 of 401 attempts landed all the same, an append. An attempt passes if the same gateway has given its repeat the same date, which is the likely cause.
+1 of 401 attempts landed all the same, an append. The likely cause is [that its gateway gave the repeat the same date](bugs/append-outlives-a-simultaneous-refusal.md).
 
 **Not covered.** A 429 records nothing, as it must cost less than the request. Nor does an ingest into a missing bucket, or a 400 for a damaged body.
 An attempt that a proxy holds back whole looks new.

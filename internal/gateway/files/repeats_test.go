@@ -15,7 +15,6 @@ import (
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/metadata/meta"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -128,16 +127,26 @@ func TestARepeatStopsAnAttemptThatCameJustBeforeIt(t *testing.T) {
 	})
 }
 
-// A gateway dates a request only to within some milliseconds, or within the pause in which it came.
-func TestARepeatStopsAnAttemptWithTheSameDate(t *testing.T) {
-	knownbug.Open(t, "append-outlives-a-simultaneous-refusal")
-	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
-		request, written, end := passingCauses[1].begin(c, "default/log", putText)
-		first, repeat := c.Departed(), c.Departed()
-		err := attemptVia(repeat, c, "gateway-1", request, false)
-		c.Check(errors.Is(err, files.ErrEncodedFile), "the repeat got %v", err)
-		end()
-		err = attemptVia(first, c, "gateway-1", request, false)
-		c.Check(err != nil && textOf(c, written) == "", "the first attempt got %v", err)
-	})
+// A gateway dates a request only to within some milliseconds, or within the pause in which it came. And the first attempt may
+// come after its repeat, as over a new connection. The model: no attempt lands that had come before the refusal was made.
+func TestARepeatStopsAnAttemptThatSeemsNoOlder(t *testing.T) {
+	for seed := range uint64(3) {
+		rig.Play(t, rig.Shape{Shards: 3}, func(c *rig.Cluster) {
+			c.AddGateway("gateway-2")
+			random := rand.New(rand.NewPCG(seed, 1))
+			for turn := range 6 * len(passingCauses) {
+				cause, gateway := passingCauses[turn%len(passingCauses)], func() string { return fmt.Sprint("gateway-", 1+random.IntN(3)/2) }
+				request, written, end := cause.begin(c, fmt.Sprint("default/turn-", turn), putText)
+				repeat := c.Departed()
+				c.Sleep(time.Duration(random.IntN(3)*random.IntN(20)) * time.Millisecond)
+				first := []func() context.Context{c.Departed, c.Awaited}[random.IntN(2)]()
+				c.Sleep(time.Duration(random.IntN(2)) * time.Millisecond)
+				err := attemptVia(repeat, c, gateway(), request, random.IntN(2) == 0)
+				c.Check(errors.Is(err, cause.refusal), "seed %d, turn %d: the repeat got %v", seed, turn, err)
+				end()
+				err = attemptVia(first, c, gateway(), request, random.IntN(2) == 0)
+				c.Check(errors.Is(err, meta.ErrUnavailable) && textOf(c, written) == "", "seed %d, turn %d: the first attempt got %v", seed, turn, err)
+			}
+		})
+	}
 }

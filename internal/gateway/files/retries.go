@@ -87,10 +87,10 @@ func (*committer) reconsider(ctx context.Context, g *group) error {
 	return nil
 }
 
-func (*committer) leaveTrash(_ context.Context, g *group) error {
+func (c *committer) leaveTrash(ctx context.Context, g *group) error {
 	w := g.writes[0]
 	if w.leavesTrash || !w.request.sender.MayPurge() {
-		return refusal(g.redirect)
+		return c.refuse(ctx, w.request, refusal(g.redirect))
 	}
 	w.leavesTrash = true
 	return nil

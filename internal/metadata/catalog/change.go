@@ -19,9 +19,18 @@ func (s *Shard) judge(c *Change) *Result {
 	if replayed := s.receipts.findAnswer(c.Key, c.refusalKey()).Answer(c.Fingerprint); replayed != nil {
 		return replayed
 	}
-	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, countedFrom(c)), s.receipts.repeatRefused(c.Key, c)); refused != nil {
+	if refused := cmp.Or(s.receipts.replayRefusal(c), s.late(c.Deadline, countedFrom(c))); refused != nil {
 		return refused
 	}
+	stopped := s.receipts.repeatRefused(c.Key, c)
+	if result := s.checkAndMake(c, stopped); stopped == nil || result.Outcome.mayPassLater() {
+		return result
+	}
+	return stopped
+}
+
+// checkAndMake is given the refusal of an attempt that a repeat has stopped, or nil. That one only learns whether the cause still holds.
+func (s *Shard) checkAndMake(c *Change, stopped *Result) *Result {
 	if redirect := s.names.checkPreviousShards(c.Target); redirect != nil {
 		return redirect
 	}
@@ -54,10 +63,16 @@ func (s *Shard) judge(c *Change) *Result {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_OTHER_BUCKET)
 	}
 	if e == nil && c.Verb == Verb_VERB_DELETE && c.MayBeMissing {
+		if stopped != nil {
+			return stopped
+		}
 		s.addTombstone(c.Target.Name, s.arrival(c.BeganAt, c.Age, c.Timing))
 		return s.receipts.issue(c, nil)
 	}
 	refusal := s.check(c, e, link)
+	if stopped != nil && !refusal.mayPassLater() {
+		return stopped
+	}
 	if (refusal == Outcome_OUTCOME_DONE || s.mayHaveExpired(e)) && s.restsOnDoubt(c, e) {
 		return s.receipts.issueRefusal(c, Outcome_OUTCOME_TIME_UNKNOWN)
 	}

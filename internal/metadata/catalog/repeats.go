@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"encoding/binary"
-	"time"
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/protocol"
@@ -12,25 +11,23 @@ import (
 // and must not land once the cause has gone. So a shard remembers each refused attempt, and counts it as a later
 // write that supersedes the earlier attempts (late.go). The key stays usable, as an attempt that begins afterwards passes.
 
-// mayPassLater is true of the refusals that reach a client, and that another attempt might not get. A failed condition binds instead (refusals.go).
+// mayPassLater is true of the refusals that always end an attempt, and that another might not get. A failed condition binds instead (refusals.go).
 func (o Outcome) mayPassLater() bool {
 	switch o {
 	case Outcome_OUTCOME_NOT_FOUND, Outcome_OUTCOME_EXISTS, Outcome_OUTCOME_EXPIRY_IN_PAST, Outcome_OUTCOME_TOO_LARGE, Outcome_OUTCOME_TOO_MANY_LINKS,
 		Outcome_OUTCOME_NO_SUCH_PART, Outcome_OUTCOME_ENCODED_FILE, Outcome_OUTCOME_QUOTA_EXCEEDED, Outcome_OUTCOME_UNREAD, Outcome_OUTCOME_RETAINED,
-		Outcome_OUTCOME_OTHER_BUCKET, Outcome_OUTCOME_LEAVES_TRASH, Outcome_OUTCOME_IN_TRAIL:
+		Outcome_OUTCOME_OTHER_BUCKET, Outcome_OUTCOME_IN_TRAIL:
 		return true
 	default:
 		return false
 	}
 }
 
-// datingError is by how much a gateway's two readings of one request's age may differ.
-const datingError = time.Millisecond
-
 // attempt is a Change, a Decide or an Attempt.
 type attempt interface {
 	awaited
 	GetBeganAt() int64
+	GetAge() int64
 }
 
 // periodKey files a key's refusals by period, because a look for a receipt ends at the first period that has one.
@@ -49,9 +46,10 @@ func (l *receiptLog) noteRefused(key []byte, a attempt) {
 		return
 	}
 	period := l.openPage().period
-	// No attempt that follows the answer can have begun by now. In its own gateway it counts from its first byte, as that may still retry it.
+	// No attempt that follows the answer can have begun by now, or by the time that this command left its gateway. So all others are
+	// stopped, in whatever order they seem to have come. So is this one, should its gateway send it again.
 	t := a.GetTiming()
-	refused := &entry.Arrivals{Latest: l.summary.Now, Process: t.GetProcess(), Moment: max(t.GetBegan(), t.GetAwaited()-int64(datingError))}
+	refused := &entry.Arrivals{Latest: l.summary.Now, Others: l.summary.Now, Process: t.GetProcess(), Moment: t.GetBegan() + a.GetAge()}
 	refused = refused.With(l.refusedIn(key, period))
 	l.save(l.periodKey(key, period), &Receipt{Refusal: int32(Outcome_OUTCOME_SUPERSEDED), Refused: refused})
 	l.summary.LatestRefusal = max(l.summary.LatestRefusal, l.latestTime())
