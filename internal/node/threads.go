@@ -5,7 +5,6 @@ import (
 	"math"
 	"os"
 	"runtime"
-	"syscall"
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
@@ -103,13 +102,7 @@ type effort struct {
 }
 
 func readEffort(rt task.Runtime) effort {
-	e := effort{at: rt.Elapsed(), cpu: processCPU()}
+	e := effort{at: rt.Elapsed(), cpu: rt.CPUTime()}
 	e.waits, e.longWaits = task.ThreadWaitsOver(crowdedWait)
 	return e
-}
-
-func processCPU() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -24,3 +24,14 @@ func (c *Cluster) DelayFrom(name string, extra time.Duration) {
 		}
 	}
 }
+
+// DelayBetween holds back all that two nodes send to each other.
+func (c *Cluster) DelayBetween(one, other string, extra time.Duration) {
+	c.network.Delay(one, other, extra)
+	c.network.Delay(other, one, extra)
+}
+
+// SetRoundTrips has each way of each link take between half of the one time and half of the other.
+func (c *Cluster) SetRoundTrips(shortest, longest time.Duration) {
+	c.network.Conditions.ShortestDelay, c.network.Conditions.LongestDelay = shortest/2, longest/2
+}

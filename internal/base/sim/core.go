@@ -13,6 +13,7 @@ type core struct {
 	queue []*coroutine
 	// waits and longWaits are what ThreadWaits returns.
 	waits, longWaits uint64
+	used             time.Duration
 }
 
 // SetStepCost gives the process one core, which each task takes for so long whenever it starts or
@@ -21,6 +22,9 @@ func (p *Process) SetStepCost(cost time.Duration) { p.core.stepCost = cost }
 
 // ThreadWaits implements task.Runtime. It counts none while work takes no time.
 func (p *Process) ThreadWaits() (all, long uint64) { return p.core.waits, p.core.longWaits }
+
+// CPUTime implements task.Runtime.
+func (p *Process) CPUTime() time.Duration { return p.core.used }
 
 // queueForCore reports whether a task must wait for the core before it runs.
 func (p *Process) queueForCore(c *coroutine) bool {
@@ -42,6 +46,7 @@ func (p *Process) passCore() {
 		return
 	}
 	c := p.core.queue[0]
+	p.core.used += p.core.stepCost
 	c.hasCore, p.world.runnable = true, append(p.world.runnable, c)
 	if p.core.queue = p.core.queue[1:]; len(p.core.queue) > 0 {
 		p.world.After(p.core.stepCost, p.passCore)

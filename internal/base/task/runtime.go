@@ -9,6 +9,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime/metrics"
+	"syscall"
 	"time"
 )
 
@@ -34,6 +35,8 @@ type Runtime interface {
 	WithTimeout(ctx context.Context, timeout time.Duration) (context.Context, context.CancelFunc)
 	// ThreadWaits counts a sample of the times so far that a goroutine could run, and those of them at which it waited for LongThreadWait.
 	ThreadWaits() (all, long uint64)
+	// CPUTime is how much the process has used so far.
+	CPUTime() time.Duration
 }
 
 // LongThreadWait is more than a goroutine waits for a thread in a process that has CPU to spare.
@@ -85,6 +88,12 @@ func (*system) WithTimeout(ctx context.Context, timeout time.Duration) (context.
 }
 
 func (*system) ThreadWaits() (all, long uint64) { return ThreadWaitsOver(LongThreadWait) }
+
+func (*system) CPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
 
 // ThreadWaitsOver is ThreadWaits of this process, for another length.
 func ThreadWaitsOver(length time.Duration) (all, long uint64) {

@@ -58,7 +58,7 @@ func Open(lifetime context.Context, config Config, host raftgroup.Config) (*Pane
 	s := &Panels{config: config, rt: config.Runtime, stores: newSealingWitnesses(config), lifetime: lifetime}
 	s.Changes, s.Reads = s.NewPolls(s.tellChanges), s.NewPolls(s.Compare)
 	s.Changes.lack, s.Reads.lack, s.Changes.callsAtOnce = config.Lack, config.Lack, changeCallsAtOnce
-	host.AskPanel, host.Seal = s.AskPanel, s.sealStore
+	host.AskPanel, host.Seal, host.Panels = s.AskPanel, s.sealStore, s.newLink()
 	host.Logged, host.Witnessed = s.Changes.addEarly, s.Changes.latestPassed
 	host.Flushed = func() {
 		s.Changes.flush()

@@ -178,8 +178,12 @@ func TestTheLeadDoesNotGoToAndFroBetweenNodesThatLackCPU(t *testing.T) {
 func TestShardsLeaveASoleLeaderBehindASlowLink(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, oneCell, func(c *rig.Cluster) {
-		c.DelayFrom(gather(c), 30*time.Millisecond)
+		leader := gather(c)
 		defer keepAppending(c, time.Millisecond)()
-		c.Until("spread leaders", 10*time.Second, func() bool { c.Sleep(time.Second); return len(shardLeaders(c)) >= 4 })
+		c.DelayFrom(leader, 30*time.Millisecond)
+		c.Sleep(3 * time.Second)
+		c.Check(leadsNothing(c, leader), "the leaders are %v", shardLeaders(c))
+		took := longestAppend(c, time.Second)
+		c.Check(took < 30*time.Millisecond, "an append took %v", took)
 	})
 }

@@ -2,7 +2,6 @@ package raftgroup
 
 import (
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -49,8 +48,7 @@ func (l *leadership) takeAnswer(from uint64, m *Message, unknownIncarnation bool
 	f.heardTick, f.recoveryState = l.now, max(f.recoveryState, RecoveryState(m.RecoveryState))
 	f.voteless, f.slow = m.Voteless && f.recoveryState != Confirmed, m.Slow
 	f.lagTicks = int(m.LagTicks)
-	f.logTime, f.lost = time.Duration(m.LogMicros)*time.Microsecond, time.Duration(m.LostMicros)*time.Microsecond
-	f.busy, f.crowded = m.Busy, m.Crowded
+	f.hearMeasures(m)
 	f.unknownIncarnation = unknownIncarnation && f.recoveryState != Confirmed
 	f.vouched = !unknownIncarnation && slices.Contains(l.vouched, from)
 

@@ -27,7 +27,7 @@ func (g *group) handOver() error {
 	if successor := g.node.BasicStatus().LeadTransferee; successor != raft.None {
 		return &NotLeaderError{Leader: successor}
 	}
-	voters := slices.DeleteFunc(slices.Concat(g.lead.fitToLead(), g.lead.caughtUp()), func(node uint64) bool {
+	voters := slices.DeleteFunc(slices.Concat(g.fitToLead(), g.lead.caughtUp()), func(node uint64) bool {
 		return node == g.self || !slices.Contains(g.known.members.voters, node)
 	})
 	if len(voters) == 0 {

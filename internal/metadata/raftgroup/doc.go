@@ -37,31 +37,9 @@
 //
 // # Who leads
 //
-// An idle cell's leaders are spread over its nodes. Once its logs grow by 200 entries a second, its shards gather at
-// the node that leads most, so that they share its rounds, and stay until the cell has been calm for ten minutes. If
-// that node fails, one successor takes them all. If a quarter of its commits take over 20 ms for three seconds, while
-// its goroutines wait for threads or its own link is slow, the shards are spread again: for 30 s, and twice as long
-// each further time. A slow follower or witness spreads nothing, as it would only get more rounds to sync. Shards
-// gather only where each is on most nodes of its cell.
-//
-// A slow meta node does no harm as a follower, but as a leader it sets the whole cluster's p99. So a busy meta node
-// times its log's fsyncs, and how long its machine stands still, and followers tell their leader both. A leader that
-// is much worse than its group's median voter hands its groups over within about two seconds, and is not handed any
-// while that lasts. It also leads nothing for a minute, and twice as long each further time, up to 32 minutes. One
-// pause never counts, and no more than a minority is demoted.
-//
-// While leaders are spread, callers also compare the leaders' latencies, which shows a slow link too. A node that
-// they often find later than the others leads nothing for two minutes. That takes seconds under load, and longer when
-// there are few commits. With only three meta nodes it holds only under light load, because the other two must take
-// the shards over.
-//
-// A meta node also watches its own disk. If its Raft log keeps a write waiting for a second, or it applies nothing
-// for 2.5 s while commits wait, it is handed no group for up to two minutes. If that goes on for another second, it
-// hands its own groups to replicas that have no such trouble.
-//
-// A meta node also times each write to its log, and tells its leaders. It is handed a group only while it takes at
-// most 10 ms, or twice as long as the group's median voter. After three seconds at twice that bound it gives the
-// group up. An idle log that is not quick is probed, so that it can show when it has recovered.
+// Package leaders decides that, and judging.go carries it out. Its measurements come from stutter.go (how long the
+// machine stands still), quickdisk.go and slowdisk.go (how long the log takes, and whether it hangs), reach.go (whether
+// the stores answer) and vitals.go (the load, and what the peers tell).
 //
 // # Unconfirmed replicas
 //

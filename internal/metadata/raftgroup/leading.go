@@ -12,7 +12,7 @@ import (
 func (g *group) beginLeadership() {
 	g.lead = &leadership{
 		self: g.self, node: g.node, known: &g.known, hostTicks: &g.host.ticks,
-		term: g.known.term, sinceTick: g.ticks, now: g.ticks, soundTick: g.ticks, vouched: g.election.vouched,
+		term: g.known.term, sinceTick: g.ticks, now: g.ticks, vouched: g.election.vouched,
 	}
 	g.lead.track(g.known.members)
 	*g.lead.own() = follower{heard: true, heardTick: g.ticks, incarnation: g.incarnation, recoveryState: g.recoveryState, vouched: g.election.vouched != nil}

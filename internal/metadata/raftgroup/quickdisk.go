@@ -1,7 +1,6 @@
 package raftgroup
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -10,11 +9,8 @@ import (
 
 // A disk that takes 200 ms for an fsync never keeps a write waiting for long (see slowdisk.go), but a leader
 // waits for it in every commit. So each host times its log, and its followers' answers tell a leader those times.
-// The measure is the group's median voter, for which every commit waits anyway. So a majority is always fit to lead.
 const (
-	// A disk is quick within quickFactor times that measure, and always within quickCommit. Only such a disk is handed the lead.
-	// A leader gives it up at twice the bound, so that it does not go to and fro.
-	quickFactor = 2
+	// quickCommit is good enough for any leader.
 	quickCommit = 10 * time.Millisecond
 	// An idle log that is not quick is written to all the same, or it could never show that it has recovered.
 	// Between two such probes lie probeRest times the last write's time, within these bounds.
@@ -57,31 +53,4 @@ func (h *Host) probeLog() {
 			g.writes.submit(write{group: g, record: g.newRecord()}, g.ticks)
 		}
 	})
-}
-
-// quickBound returns the longest log time with which a member is handed the lead.
-func (l *leadership) quickBound() time.Duration {
-	return max(quickCommit, quickFactor*l.medianVoter(func(f *follower) time.Duration { return f.logTime }))
-}
-
-// medianVoter returns the median of a measure over the voters that answer.
-func (l *leadership) medianVoter(measure func(*follower) time.Duration) time.Duration {
-	times := make([]time.Duration, 0, 8)
-	for _, node := range l.known.members.voters {
-		if _, answering := l.answering(node); answering {
-			times = append(times, measure(l.followers[node]))
-		}
-	}
-	if len(times) == 0 {
-		return 0
-	}
-	slices.Sort(times)
-	return times[len(times)/2]
-}
-
-// hasSlowerDisk reports whether a leader's commits wait much longer for its own log than for a quorum's.
-func (g *group) hasSlowerDisk() bool {
-	own := g.lead.own()
-	own.logTime = time.Duration(g.host.logTimes.usual.Load())
-	return own.logTime > 2*quickCommit && g.host.LogTime() > 2*g.lead.quickBound()
 }

@@ -46,8 +46,10 @@ type Envelope struct {
 	// The number of a time check that is to be answered at once, and that of one which this answers.
 	TimeCheck         uint64 `protobuf:"varint,11,opt,name=time_check,json=timeCheck,proto3" json:"time_check,omitempty"`
 	AnsweredTimeCheck uint64 `protobuf:"varint,12,opt,name=answered_time_check,json=answeredTimeCheck,proto3" json:"answered_time_check,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// It needs protocol.SharedVitals.
+	Vitals        *Vitals `protobuf:"bytes,240,opt,name=vitals,proto3" json:"vitals,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Envelope) Reset() {
@@ -185,6 +187,155 @@ func (x *Envelope) GetAnsweredTimeCheck() uint64 {
 	return 0
 }
 
+func (x *Envelope) GetVitals() *Vitals {
+	if x != nil {
+		return x.Vitals
+	}
+	return nil
+}
+
+// Vitals are a host's measures of itself, which package leaders explains.
+type Vitals struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Either has the receiver send its own. The second also has it probe its panel.
+	Loaded        bool    `protobuf:"varint,1,opt,name=loaded,proto3" json:"loaded,omitempty"`
+	DoubtsPanel   bool    `protobuf:"varint,2,opt,name=doubts_panel,json=doubtsPanel,proto3" json:"doubts_panel,omitempty"`
+	ReachesPanel  bool    `protobuf:"varint,3,opt,name=reaches_panel,json=reachesPanel,proto3" json:"reaches_panel,omitempty"`
+	StalledMicros uint64  `protobuf:"varint,4,opt,name=stalled_micros,json=stalledMicros,proto3" json:"stalled_micros,omitempty"`
+	LogMicros     uint64  `protobuf:"varint,5,opt,name=log_micros,json=logMicros,proto3" json:"log_micros,omitempty"`
+	TripMicros    uint64  `protobuf:"varint,6,opt,name=trip_micros,json=tripMicros,proto3" json:"trip_micros,omitempty"`
+	WakeMicros    uint64  `protobuf:"varint,7,opt,name=wake_micros,json=wakeMicros,proto3" json:"wake_micros,omitempty"`
+	Cores         float32 `protobuf:"fixed32,8,opt,name=cores,proto3" json:"cores,omitempty"`
+	Busy          bool    `protobuf:"varint,9,opt,name=busy,proto3" json:"busy,omitempty"`
+	Crowded       bool    `protobuf:"varint,10,opt,name=crowded,proto3" json:"crowded,omitempty"`
+	LimitCores    float32 `protobuf:"fixed32,11,opt,name=limit_cores,json=limitCores,proto3" json:"limit_cores,omitempty"`
+	LimitBytes    float32 `protobuf:"fixed32,12,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
+	LimitSeconds  uint32  `protobuf:"varint,13,opt,name=limit_seconds,json=limitSeconds,proto3" json:"limit_seconds,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Vitals) Reset() {
+	*x = Vitals{}
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Vitals) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Vitals) ProtoMessage() {}
+
+func (x *Vitals) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Vitals.ProtoReflect.Descriptor instead.
+func (*Vitals) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Vitals) GetLoaded() bool {
+	if x != nil {
+		return x.Loaded
+	}
+	return false
+}
+
+func (x *Vitals) GetDoubtsPanel() bool {
+	if x != nil {
+		return x.DoubtsPanel
+	}
+	return false
+}
+
+func (x *Vitals) GetReachesPanel() bool {
+	if x != nil {
+		return x.ReachesPanel
+	}
+	return false
+}
+
+func (x *Vitals) GetStalledMicros() uint64 {
+	if x != nil {
+		return x.StalledMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetLogMicros() uint64 {
+	if x != nil {
+		return x.LogMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetTripMicros() uint64 {
+	if x != nil {
+		return x.TripMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetWakeMicros() uint64 {
+	if x != nil {
+		return x.WakeMicros
+	}
+	return 0
+}
+
+func (x *Vitals) GetCores() float32 {
+	if x != nil {
+		return x.Cores
+	}
+	return 0
+}
+
+func (x *Vitals) GetBusy() bool {
+	if x != nil {
+		return x.Busy
+	}
+	return false
+}
+
+func (x *Vitals) GetCrowded() bool {
+	if x != nil {
+		return x.Crowded
+	}
+	return false
+}
+
+func (x *Vitals) GetLimitCores() float32 {
+	if x != nil {
+		return x.LimitCores
+	}
+	return 0
+}
+
+func (x *Vitals) GetLimitBytes() float32 {
+	if x != nil {
+		return x.LimitBytes
+	}
+	return 0
+}
+
+func (x *Vitals) GetLimitSeconds() uint32 {
+	if x != nil {
+		return x.LimitSeconds
+	}
+	return 0
+}
+
 // Message mirrors the Raft library's, whose own encoding needs reflection.
 type Message struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -215,7 +366,7 @@ type Message struct {
 	Marked bool `protobuf:"varint,41,opt,name=marked,proto3" json:"marked,omitempty"`
 	// In a heartbeat: the receiver's incarnation, if that has applied an entry which the leader lacks.
 	ForkedIncarnation uint64 `protobuf:"fixed64,42,opt,name=forked_incarnation,json=forkedIncarnation,proto3" json:"forked_incarnation,omitempty"`
-	// The sender's disk has lately kept it waiting, so it is not to be handed the lead.
+	// The sender could not take over at once, so it is not to be handed the lead.
 	Slow bool `protobuf:"varint,20,opt,name=slow,proto3" json:"slow,omitempty"`
 	// In an answer to a heartbeat or an append: how long a write to the sender's log usually takes.
 	LogMicros uint64 `protobuf:"varint,40,opt,name=log_micros,json=logMicros,proto3" json:"log_micros,omitempty"`
@@ -238,7 +389,7 @@ type Message struct {
 
 func (x *Message) Reset() {
 	*x = Message{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[1]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +401,7 @@ func (x *Message) String() string {
 func (*Message) ProtoMessage() {}
 
 func (x *Message) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[1]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +414,7 @@ func (x *Message) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Message.ProtoReflect.Descriptor instead.
 func (*Message) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{1}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Message) GetGroup() uint32 {
@@ -469,7 +620,7 @@ type Recovery struct {
 
 func (x *Recovery) Reset() {
 	*x = Recovery{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -481,7 +632,7 @@ func (x *Recovery) String() string {
 func (*Recovery) ProtoMessage() {}
 
 func (x *Recovery) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[2]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -494,7 +645,7 @@ func (x *Recovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recovery.ProtoReflect.Descriptor instead.
 func (*Recovery) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{2}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Recovery) GetCount() uint32 {
@@ -530,7 +681,7 @@ type Entry struct {
 
 func (x *Entry) Reset() {
 	*x = Entry{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +693,7 @@ func (x *Entry) String() string {
 func (*Entry) ProtoMessage() {}
 
 func (x *Entry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[3]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +706,7 @@ func (x *Entry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Entry.ProtoReflect.Descriptor instead.
 func (*Entry) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{3}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Entry) GetTerm() uint64 {
@@ -589,7 +740,7 @@ type Frame struct {
 
 func (x *Frame) Reset() {
 	*x = Frame{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -601,7 +752,7 @@ func (x *Frame) String() string {
 func (*Frame) ProtoMessage() {}
 
 func (x *Frame) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[4]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -614,7 +765,7 @@ func (x *Frame) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Frame.ProtoReflect.Descriptor instead.
 func (*Frame) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{4}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Frame) GetRecords() []*Record {
@@ -644,7 +795,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +807,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[5]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +820,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{5}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetGroup() uint32 {
@@ -739,7 +890,7 @@ type Position struct {
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +902,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[6]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +915,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Position) GetIndex() uint64 {
@@ -797,7 +948,7 @@ type Marks struct {
 
 func (x *Marks) Reset() {
 	*x = Marks{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +960,7 @@ func (x *Marks) String() string {
 func (*Marks) ProtoMessage() {}
 
 func (x *Marks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[7]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -822,7 +973,7 @@ func (x *Marks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Marks.ProtoReflect.Descriptor instead.
 func (*Marks) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Marks) GetSequence() uint64 {
@@ -866,7 +1017,7 @@ type Mark struct {
 
 func (x *Mark) Reset() {
 	*x = Mark{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1029,7 @@ func (x *Mark) String() string {
 func (*Mark) ProtoMessage() {}
 
 func (x *Mark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[8]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1042,7 @@ func (x *Mark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Mark.ProtoReflect.Descriptor instead.
 func (*Mark) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Mark) GetGroup() uint32 {
@@ -937,7 +1088,7 @@ type LogEnd struct {
 
 func (x *LogEnd) Reset() {
 	*x = LogEnd{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1100,7 @@ func (x *LogEnd) String() string {
 func (*LogEnd) ProtoMessage() {}
 
 func (x *LogEnd) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[9]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1113,7 @@ func (x *LogEnd) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogEnd.ProtoReflect.Descriptor instead.
 func (*LogEnd) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *LogEnd) GetGroup() uint32 {
@@ -1027,7 +1178,7 @@ type State struct {
 
 func (x *State) Reset() {
 	*x = State{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1190,7 @@ func (x *State) String() string {
 func (*State) ProtoMessage() {}
 
 func (x *State) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[10]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1203,7 @@ func (x *State) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use State.ProtoReflect.Descriptor instead.
 func (*State) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *State) GetIndex() uint64 {
@@ -1151,7 +1302,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1314,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[11]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1327,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Page) GetFrom() uint64 {
@@ -1246,7 +1397,7 @@ type Pair struct {
 
 func (x *Pair) Reset() {
 	*x = Pair{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1258,7 +1409,7 @@ func (x *Pair) String() string {
 func (*Pair) ProtoMessage() {}
 
 func (x *Pair) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[12]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1271,7 +1422,7 @@ func (x *Pair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pair.ProtoReflect.Descriptor instead.
 func (*Pair) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Pair) GetKey() []byte {
@@ -1297,7 +1448,7 @@ type PageReceipt struct {
 
 func (x *PageReceipt) Reset() {
 	*x = PageReceipt{}
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[13]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1309,7 +1460,7 @@ func (x *PageReceipt) String() string {
 func (*PageReceipt) ProtoMessage() {}
 
 func (x *PageReceipt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[13]
+	mi := &file_internal_metadata_raftgroup_raftgroup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1322,14 +1473,14 @@ func (x *PageReceipt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PageReceipt.ProtoReflect.Descriptor instead.
 func (*PageReceipt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP(), []int{14}
 }
 
 var File_internal_metadata_raftgroup_raftgroup_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
-	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\x1a%internal/base/timeline/timeline.proto\"\xa9\x04\n" +
+	"+internal/metadata/raftgroup/raftgroup.proto\x12\x10quarry.raftgroup\x1a%internal/base/timeline/timeline.proto\"\xdc\x04\n" +
 	"\bEnvelope\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12(\n" +
 	"\x10clock_unix_nanos\x18\x02 \x01(\x10R\x0eclockUnixNanos\x125\n" +
@@ -1348,7 +1499,28 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"leaptNanos\x12\x1d\n" +
 	"\n" +
 	"time_check\x18\v \x01(\x04R\ttimeCheck\x12.\n" +
-	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheckJ\x04\b\x04\x10\x05\"\x82\a\n" +
+	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheck\x121\n" +
+	"\x06vitals\x18\xf0\x01 \x01(\v2\x18.quarry.raftgroup.VitalsR\x06vitalsJ\x04\b\x04\x10\x05\"\x9b\x03\n" +
+	"\x06Vitals\x12\x16\n" +
+	"\x06loaded\x18\x01 \x01(\bR\x06loaded\x12!\n" +
+	"\fdoubts_panel\x18\x02 \x01(\bR\vdoubtsPanel\x12#\n" +
+	"\rreaches_panel\x18\x03 \x01(\bR\freachesPanel\x12%\n" +
+	"\x0estalled_micros\x18\x04 \x01(\x04R\rstalledMicros\x12\x1d\n" +
+	"\n" +
+	"log_micros\x18\x05 \x01(\x04R\tlogMicros\x12\x1f\n" +
+	"\vtrip_micros\x18\x06 \x01(\x04R\n" +
+	"tripMicros\x12\x1f\n" +
+	"\vwake_micros\x18\a \x01(\x04R\n" +
+	"wakeMicros\x12\x14\n" +
+	"\x05cores\x18\b \x01(\x02R\x05cores\x12\x12\n" +
+	"\x04busy\x18\t \x01(\bR\x04busy\x12\x18\n" +
+	"\acrowded\x18\n" +
+	" \x01(\bR\acrowded\x12\x1f\n" +
+	"\vlimit_cores\x18\v \x01(\x02R\n" +
+	"limitCores\x12\x1f\n" +
+	"\vlimit_bytes\x18\f \x01(\x02R\n" +
+	"limitBytes\x12#\n" +
+	"\rlimit_seconds\x18\r \x01(\rR\flimitSeconds\"\x82\a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +
@@ -1462,46 +1634,48 @@ func file_internal_metadata_raftgroup_raftgroup_proto_rawDescGZIP() []byte {
 	return file_internal_metadata_raftgroup_raftgroup_proto_rawDescData
 }
 
-var file_internal_metadata_raftgroup_raftgroup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_internal_metadata_raftgroup_raftgroup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_internal_metadata_raftgroup_raftgroup_proto_goTypes = []any{
 	(*Envelope)(nil),       // 0: quarry.raftgroup.Envelope
-	(*Message)(nil),        // 1: quarry.raftgroup.Message
-	(*Recovery)(nil),       // 2: quarry.raftgroup.Recovery
-	(*Entry)(nil),          // 3: quarry.raftgroup.Entry
-	(*Frame)(nil),          // 4: quarry.raftgroup.Frame
-	(*Record)(nil),         // 5: quarry.raftgroup.Record
-	(*Position)(nil),       // 6: quarry.raftgroup.Position
-	(*Marks)(nil),          // 7: quarry.raftgroup.Marks
-	(*Mark)(nil),           // 8: quarry.raftgroup.Mark
-	(*LogEnd)(nil),         // 9: quarry.raftgroup.LogEnd
-	(*State)(nil),          // 10: quarry.raftgroup.State
-	(*Page)(nil),           // 11: quarry.raftgroup.Page
-	(*Pair)(nil),           // 12: quarry.raftgroup.Pair
-	(*PageReceipt)(nil),    // 13: quarry.raftgroup.PageReceipt
-	(*timeline.Panel)(nil), // 14: quarry.timeline.Panel
+	(*Vitals)(nil),         // 1: quarry.raftgroup.Vitals
+	(*Message)(nil),        // 2: quarry.raftgroup.Message
+	(*Recovery)(nil),       // 3: quarry.raftgroup.Recovery
+	(*Entry)(nil),          // 4: quarry.raftgroup.Entry
+	(*Frame)(nil),          // 5: quarry.raftgroup.Frame
+	(*Record)(nil),         // 6: quarry.raftgroup.Record
+	(*Position)(nil),       // 7: quarry.raftgroup.Position
+	(*Marks)(nil),          // 8: quarry.raftgroup.Marks
+	(*Mark)(nil),           // 9: quarry.raftgroup.Mark
+	(*LogEnd)(nil),         // 10: quarry.raftgroup.LogEnd
+	(*State)(nil),          // 11: quarry.raftgroup.State
+	(*Page)(nil),           // 12: quarry.raftgroup.Page
+	(*Pair)(nil),           // 13: quarry.raftgroup.Pair
+	(*PageReceipt)(nil),    // 14: quarry.raftgroup.PageReceipt
+	(*timeline.Panel)(nil), // 15: quarry.timeline.Panel
 }
 var file_internal_metadata_raftgroup_raftgroup_proto_depIdxs = []int32{
-	1,  // 0: quarry.raftgroup.Envelope.messages:type_name -> quarry.raftgroup.Message
-	3,  // 1: quarry.raftgroup.Message.entries:type_name -> quarry.raftgroup.Entry
-	6,  // 2: quarry.raftgroup.Message.forgotten:type_name -> quarry.raftgroup.Position
-	6,  // 3: quarry.raftgroup.Message.applied:type_name -> quarry.raftgroup.Position
-	2,  // 4: quarry.raftgroup.Message.recovery:type_name -> quarry.raftgroup.Recovery
-	5,  // 5: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
-	6,  // 6: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
-	3,  // 7: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
-	8,  // 8: quarry.raftgroup.Marks.marks:type_name -> quarry.raftgroup.Mark
-	6,  // 9: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
-	6,  // 10: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
-	6,  // 11: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
-	14, // 12: quarry.raftgroup.LogEnd.panel:type_name -> quarry.timeline.Panel
-	12, // 13: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
-	10, // 14: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
-	2,  // 15: quarry.raftgroup.Page.recovery:type_name -> quarry.raftgroup.Recovery
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	2,  // 0: quarry.raftgroup.Envelope.messages:type_name -> quarry.raftgroup.Message
+	1,  // 1: quarry.raftgroup.Envelope.vitals:type_name -> quarry.raftgroup.Vitals
+	4,  // 2: quarry.raftgroup.Message.entries:type_name -> quarry.raftgroup.Entry
+	7,  // 3: quarry.raftgroup.Message.forgotten:type_name -> quarry.raftgroup.Position
+	7,  // 4: quarry.raftgroup.Message.applied:type_name -> quarry.raftgroup.Position
+	3,  // 5: quarry.raftgroup.Message.recovery:type_name -> quarry.raftgroup.Recovery
+	6,  // 6: quarry.raftgroup.Frame.records:type_name -> quarry.raftgroup.Record
+	7,  // 7: quarry.raftgroup.Record.base:type_name -> quarry.raftgroup.Position
+	4,  // 8: quarry.raftgroup.Record.entries:type_name -> quarry.raftgroup.Entry
+	9,  // 9: quarry.raftgroup.Marks.marks:type_name -> quarry.raftgroup.Mark
+	7,  // 10: quarry.raftgroup.Mark.end:type_name -> quarry.raftgroup.Position
+	7,  // 11: quarry.raftgroup.LogEnd.end:type_name -> quarry.raftgroup.Position
+	7,  // 12: quarry.raftgroup.LogEnd.forgotten:type_name -> quarry.raftgroup.Position
+	15, // 13: quarry.raftgroup.LogEnd.panel:type_name -> quarry.timeline.Panel
+	13, // 14: quarry.raftgroup.Page.pairs:type_name -> quarry.raftgroup.Pair
+	11, // 15: quarry.raftgroup.Page.state:type_name -> quarry.raftgroup.State
+	3,  // 16: quarry.raftgroup.Page.recovery:type_name -> quarry.raftgroup.Recovery
+	17, // [17:17] is the sub-list for method output_type
+	17, // [17:17] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_raftgroup_raftgroup_proto_init() }
@@ -1515,7 +1689,7 @@ func file_internal_metadata_raftgroup_raftgroup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_raftgroup_raftgroup_proto_rawDesc), len(file_internal_metadata_raftgroup_raftgroup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -73,5 +73,5 @@ func (g *group) hearWhileBroken(m *Message) bool {
 
 func (g *group) noteUnreadableSnapshot(cause error) {
 	g.logger.Error("this replica cannot send a snapshot, so it leaves the lead to another", "cause", cause)
-	g.rot.unfitUntilTick = g.ticks + longestSlowTicks
+	g.rot.unfitUntilTick = g.ticks + longestUnfitTicks
 }

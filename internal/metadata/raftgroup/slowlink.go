@@ -19,18 +19,20 @@ func (c *clocks) measureTrip(p *peerClock, e *Envelope, monotonic time.Duration)
 	}
 }
 
-// QuickestTrip returns the shortest recent round trip to any peer, or zero. If even that is long, so is this node's own link.
-func (h *Host) QuickestTrip() (trip time.Duration) {
-	c := h.clocks
+// tripToHalfOf returns the shortest recent round trip within which half of some peers answer, or zero if too few have.
+func (c *clocks) tripToHalfOf(peers []uint64) time.Duration {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	now := c.rt.Elapsed() + c.stoodStill
-	for _, p := range c.peers {
-		if own := time.Duration(-p.trip.offsetNanos); p.trip.known && now-p.trip.heardAt <= clockMemory && (trip == 0 || own < trip) {
-			trip = max(own, 1)
+	now, trips := c.rt.Elapsed()+c.stoodStill, make([]time.Duration, 0, 8)
+	for _, node := range peers {
+		if p := c.peers[node]; p != nil && p.trip.known && now-p.trip.heardAt <= clockMemory {
+			trips = append(trips, time.Duration(-p.trip.offsetNanos))
 		}
 	}
-	return trip
+	if slices.Sort(trips); len(trips) == 0 || 2*len(trips) < len(peers) {
+		return 0
+	}
+	return trips[(len(peers)-1)/2]
 }
 
 // allowForDelays returns how late it may have been when a request came that a quorum has confirmed since. The right

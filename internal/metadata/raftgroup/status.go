@@ -18,10 +18,8 @@ type GroupStatus struct {
 	// CaughtUp is set on the leader: the members, itself included, that are
 	// confirmed, answer, are being sent entries as they come, and apply them.
 	CaughtUp []uint64
-	// FitToLead are those of them whose disks are quick and have not stalled lately, and who have not just failed to take over.
+	// FitToLead are those of them that are not slow, and have not just failed to take over.
 	FitToLead []uint64
-	// Gathers is set on the leader if the group should share its leader with the others.
-	Gathers bool
 	// Outrun is set on the leader: the members whose last snapshot was in vain,
 	// because the log grew by more than could be kept for them.
 	Outrun []uint64
@@ -67,7 +65,7 @@ func (g *group) status() GroupStatus {
 		Group: g.id, Leader: k.leader, Term: k.term, Applied: g.applied.Index, Committed: k.commit, RecoveryState: g.recoveryState,
 		Voters: slices.Clone(k.members.voters), Learners: slices.Clone(k.members.learners), End: g.log.end(),
 		CaughtUp: g.lead.applying(g.lead.caughtUp()), TimeUnknown: g.established() && g.lead.timeUnknown, Backlog: g.backlog(), Objection: g.objection(), Founded: g.history != nil,
-		HeldByClocks: g.heldByClocks(), Gathers: g.gathers(), FitToLead: g.lead.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
+		HeldByClocks: g.heldByClocks(), FitToLead: g.fitToLead(), Outrun: g.outrun(), Stalled: g.waitsForDisk(stalledTicks, hungTicks),
 		Panel: g.history.GetPanel(), Estranged: g.isEstranged(), Waiting: waiting, NoQuorum: waiting != "" && slices.Contains(k.members.voters, g.self) && !isQuorum(k.members.voters, g.inContact),
 	}
 }

@@ -1,0 +1,193 @@
+package raftgroup
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"fernhill.example/quarry/internal/base/protocol"
+	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/leaders"
+)
+
+// A host measures itself for package leaders, and the answers to a leader carry the main measures. That is all while it is idle.
+// Under load it is alert: it also watches for stalls, and sends all its measures to each peer, which makes that alert too.
+// So the followers of one leader know the trips between them, and whoever leads next knows what is usual in its cell.
+const (
+	// A host is loaded while it makes loadedWrites group commits a second. Before it may tell its vitals, it
+	// waits for oldLoadedWrites as the earlier release does. Otherwise it would be the only one to find stalls.
+	loadedWrites, oldLoadedWrites = 20, 50
+	// It stays alert for alertTicks after the last reason, and a peer's vitals count for as long.
+	alertTicks = electionTicks
+	// It lacks CPU if one wait for a thread in starvedOdds was long.
+	starvedOdds = 10
+	// The time of fewer calls than this says nothing.
+	fewestCalls = 4
+
+	ticksPerSecond = int64(time.Second / tickInterval)
+)
+
+type vitals struct {
+	// These count what has happened since the last sample.
+	writes, bytes, calls, callTime atomic.Int64
+	// stalled is a copy for the answers.
+	stalled        atomic.Int64
+	alertUntilTick atomic.Int64
+	alerted        task.Signal
+
+	// Only the ticker uses these two.
+	sample sample
+	told   *Vitals
+
+	mu    sync.Mutex
+	peers map[uint64]heardVitals
+}
+
+type heardVitals struct {
+	*Vitals
+	tick int64
+}
+
+// sample describes the last second.
+type sample struct {
+	loaded, lacksCPU bool
+	cores, bytes     float64
+	callTime         time.Duration
+	// The counters stood so at its end.
+	at, cpu          time.Duration
+	waits, longWaits uint64
+}
+
+// NoteCall takes in how long a client has waited for a commit.
+func (h *Host) NoteCall(took time.Duration) {
+	h.vitals.callTime.Add(int64(took))
+	h.vitals.calls.Add(1)
+}
+
+// noteWrite takes in a group commit that has just ended.
+func (h *Host) noteWrite(records []*Record, now time.Duration) {
+	bytes := 0
+	for _, record := range records {
+		for _, entry := range record.Entries {
+			bytes += len(entry.Data)
+		}
+	}
+	h.vitals.bytes.Add(int64(bytes))
+	h.vitals.writes.Add(1)
+	h.stalls.noteLife(now)
+}
+
+func (h *Host) takeSample() {
+	v, last, next := &h.vitals, h.vitals.sample, sample{at: h.rt.Elapsed(), cpu: h.rt.CPUTime()}
+	next.waits, next.longWaits = h.rt.ThreadWaits()
+	writes := v.writes.Swap(0)
+	next.loaded = writes >= oldLoadedWrites || writes >= loadedWrites && h.tellsVitals()
+	next.lacksCPU = (next.longWaits-last.longWaits)*starvedOdds > next.waits-last.waits
+	seconds := max(next.at-last.at, 1).Seconds()
+	next.cores, next.bytes = (next.cpu-last.cpu).Seconds()/seconds, float64(v.bytes.Swap(0))/seconds
+	if calls, took := v.calls.Swap(0), v.callTime.Swap(0); calls >= fewestCalls {
+		next.callTime = time.Duration(took / calls)
+	}
+	v.sample = next
+}
+
+func (h *Host) isAlert() bool { return h.ticks.Load() < h.vitals.alertUntilTick.Load() }
+
+func (h *Host) beAlert() {
+	if now := h.ticks.Load(); h.vitals.alertUntilTick.Swap(now+alertTicks) <= now {
+		h.vitals.alerted.Notify()
+	}
+}
+
+func (h *Host) measureSelf(peers []uint64, now time.Duration) leaders.Node {
+	v := &h.vitals
+	self := leaders.Node{
+		ID: h.config.ID, Stalled: h.stalls.sum(now), LogTime: h.LogTime(), WakeDelay: time.Duration(h.stalls.wakeDelay.Load()),
+		Cores: v.sample.cores, LacksCPU: v.sample.lacksCPU, ReachesPanel: h.reach.hasReached(now),
+	}
+	if h.isAlert() && h.tellsVitals() {
+		self.Trip = h.clocks.tripToHalfOf(peers)
+	}
+	v.stalled.Store(int64(self.Stalled))
+	return self
+}
+
+func (h *Host) tellsVitals() bool {
+	return h.config.Allows != nil && h.config.Allows(protocol.SharedVitals)
+}
+
+// tellVitals sends them with the host's idle heartbeats, and at once if there is news of the panel.
+func (h *Host) tellVitals(peers []uint64, m leaders.Measurements, stance leaders.Stance) {
+	if !h.isAlert() || !h.tellsVitals() {
+		return
+	}
+	next, last := &Vitals{
+		Loaded: m.Loaded, DoubtsPanel: h.reach.unanswered(m.Now) > 0, ReachesPanel: m.Self.ReachesPanel,
+		StalledMicros: uint64(m.Self.Stalled.Microseconds()), LogMicros: uint64(h.logTimes.Usual().Microseconds()),
+		TripMicros: uint64(m.Self.Trip.Microseconds()), WakeMicros: uint64(m.Self.WakeDelay.Microseconds()), Cores: float32(m.Self.Cores),
+		Busy: stance.Busy, Crowded: stance.Crowded,
+		LimitCores: float32(stance.Limit.Cores), LimitBytes: float32(stance.Limit.Bytes), LimitSeconds: uint32(stance.Limit.Left / time.Second),
+	}, h.vitals.told
+	if h.ticks.Load()%idleHeartbeatTicks != 0 && next.DoubtsPanel == last.GetDoubtsPanel() && next.ReachesPanel == last.GetReachesPanel() {
+		return
+	}
+	h.vitals.told = next
+	for _, peer := range peers {
+		h.outbox.sendEnvelope(peer, &Envelope{Vitals: next})
+	}
+}
+
+func (h *Host) hearVitals(from uint64, told *Vitals) {
+	if told == nil {
+		return
+	}
+	if told.Loaded || told.DoubtsPanel {
+		h.beAlert()
+	}
+	if told.DoubtsPanel {
+		h.reach.peerDoubts.Store(true)
+	}
+	v := &h.vitals
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if _, known := v.peers[from]; known || len(v.peers) < maxPeers {
+		v.peers[from] = heardVitals{told, h.ticks.Load()}
+	}
+}
+
+// describePeers returns those that have been heard lately: by their vitals, or else by their answers.
+func (h *Host) describePeers(peers []uint64, answers map[uint64]leaders.Node, resting []uint64) (nodes []leaders.Node) {
+	h.vitals.mu.Lock()
+	defer h.vitals.mu.Unlock()
+	for _, id := range peers {
+		n, heard := answers[id]
+		if v := h.vitals.peers[id]; v.Vitals != nil && h.ticks.Load()-v.tick < alertTicks {
+			n, heard = leaders.Node{
+				Stalled: fromMicros(v.StalledMicros), LogTime: fromMicros(v.LogMicros), Trip: fromMicros(v.TripMicros), WakeDelay: fromMicros(v.WakeMicros),
+				Cores: float64(v.Cores), ReachesPanel: v.ReachesPanel,
+				Stance: leaders.Stance{Busy: v.Busy, Crowded: v.Crowded, Limit: leaders.Limit{
+					Cores: float64(v.LimitCores), Bytes: float64(v.LimitBytes), Left: time.Duration(v.LimitSeconds) * time.Second,
+				}},
+			}, true
+		}
+		if n.ID, n.Rests = id, slices.Contains(resting, id); heard {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// tellMeasures goes into the answers to a leader.
+func (h *Host) tellMeasures(m *Message) {
+	stance := h.verdict.Load().Stance
+	m.LogMicros = uint64(time.Duration(h.logTimes.usual.Load()).Microseconds())
+	m.LostMicros = uint64(time.Duration(h.vitals.stalled.Load()).Microseconds())
+	m.Busy, m.Crowded = stance.Busy, stance.Crowded
+}
+
+func (f *follower) hearMeasures(m *Message) {
+	f.logTime, f.stalled, f.busy, f.crowded = fromMicros(m.LogMicros), fromMicros(m.LostMicros), m.Busy, m.Crowded
+}
+
+func fromMicros(micros uint64) time.Duration { return time.Duration(micros) * time.Microsecond }
