@@ -49,6 +49,28 @@ func TestAnyMajorityAnswersACheckOfTheTimeAndNoMinorityDoes(t *testing.T) {
 	})
 }
 
+func TestOnAQuickNetworkACheckOfTheTimeAsksABareMajority(t *testing.T) {
+	play(t, 5, func(c *cluster) {
+		const checks = 100
+		leader, questions, answered := c.settle(c.nodes...), 0, 0
+		var silent uint64
+		c.overhear = func(_ string, e *raftgroup.Envelope) bool {
+			if e.TimeCheck != 0 {
+				questions++
+			}
+			if e.AnsweredTimeCheck == checks/2 && silent == 0 { // One of those that are asked.
+				silent = e.From
+			}
+			return e.AnsweredTimeCheck != 0 && e.From == silent
+		}
+		for range checks {
+			c.on(leader, func(context.Context) { leader.host.CheckTime([]uint32{theGroup}, func() { answered++ }) })
+			c.sleep(5 * time.Millisecond)
+		}
+		c.check(answered == checks && questions <= 2*checks+6, "%d checks were answered, and took %d questions", answered, questions)
+	})
+}
+
 func TestALeadersSlowDiskHoldsUpNoEntry(t *testing.T) {
 	play(t, 3, func(c *cluster) {
 		leader := c.settle(c.nodes...)
