@@ -187,6 +187,16 @@ func TestOnASlowNetworkNoProposalLeavesUncheckedOrWaitsForARoundsWay(t *testing.
 	}
 }
 
+func TestManyReadsShareRoundsEvenIfEachRoundHasFew(t *testing.T) {
+	s := play(t, 1, 0, func(s *stage) {
+		s.trip, s.jitter = 3*time.Millisecond, 4*time.Millisecond
+		s.beat(4)
+	})
+	if alone := s.flushes - s.roundCount; alone > testBeats/4 {
+		t.Errorf("%d of %d reads did not leave with a round", alone, s.reads)
+	}
+}
+
 func TestWhateverIsLostEachProposalLeavesOnceSoonAndWithALaterCheck(t *testing.T) {
 	for seed := range uint64(20) {
 		play(t, seed, 0.02*float64(seed+1), func(s *stage) {
