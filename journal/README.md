@@ -14,6 +14,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [later repacks](later-repacks.md)
 - [repacking a busy file once](repacking-once.md)
 - [levelling the waves of repacks](levelling-repacks.md)
+- [repacking far away](repacking-far-away.md)
 - [order in a batch](order-in-a-batch.md)
 - [a 412 that binds](kept-refusals.md)
 - [one age for a request](one-age-for-a-request.md)

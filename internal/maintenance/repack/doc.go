@@ -11,7 +11,9 @@
 //     takes them up to 20 s sooner, so that they come in no wave.
 //   - One swap covers at most about 32 MiB. An extent of 2 MiB or more is left alone. Smaller ones are merged with
 //     others of similar size, as in size-tiered compaction, so that a byte is rewritten only a few times.
-//   - Each shard is served by one repacker, and two more help while it is behind.
+//   - Each shard is served by one repacker, and two more help while it is behind. The rounds of one claim run together,
+//     and a busy file's further windows are read while the first are under way (due.go). The further away the other
+//     nodes are, the more rounds and writes may be under way at once (turns.go).
 //   - While users are writing, a repacker reads and writes little faster than they do, unless it is falling behind.
 //     It measures its link, and hedges only a call that takes three times as long as the link explains.
 //

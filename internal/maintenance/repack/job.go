@@ -24,6 +24,8 @@ type job struct {
 	extents int
 	// postponed is set for a file that is about to expire.
 	postponed bool
+	// followed is set once further windows have been added to it.
+	followed bool
 }
 
 // swap is one range on its way to being rewritten.
@@ -86,7 +88,7 @@ func (s *swap) wantsRenewal() bool {
 // reached is where the next window begins, or zero. That is behind the swaps that have failed, so that those starve no others.
 func (j *job) reached() int64 {
 	if slices.ContainsFunc(j.swaps, (*swap).failed) && j.plan.Cursor != 0 {
-		return max(j.plan.Cursor, j.swaps[len(j.swaps)-1].request.To)
+		return j.sequelFrom()
 	}
 	return j.plan.Cursor
 }
@@ -103,27 +105,40 @@ func (j *job) starved() bool {
 	return slices.ContainsFunc(j.swaps, func(s *swap) bool { return s.starved })
 }
 
-// load reads and plans a window for each query whose file still exists.
-func (r *Repacker) load(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery, effort Effort) (jobs []*job, err error) {
-	answers, err := r.look(ctx, shard, cover, fileQueries)
-	for _, answer := range answers {
-		jobs = append(jobs, r.newJob(answer, effort, detour{}))
+// hasSequel reports whether a window of staged bytes has ended before its file. One that was narrowed after a refusal goes alone.
+func (j *job) hasSequel() bool {
+	return j.plan.Cursor != 0 && j.entry.Progress.Refusals == 0 && pacedBytes(j.swaps) > 0
+}
+
+// sequelFrom is where a window can begin that does not depend on this one's swaps.
+func (j *job) sequelFrom() int64 { return max(j.plan.Cursor, j.swaps[len(j.swaps)-1].request.To) }
+
+// extend adds the window that begins at from. The cursor stays at the first small extent that has to be met again.
+func (j *job) extend(sequel *job, from int64) {
+	if j.plan.Cursor == from {
+		j.plan.Cursor, j.plan.Tail = sequel.plan.Cursor, sequel.plan.Tail
 	}
-	return jobs, err
+	j.swaps, j.plan.Incomplete, j.followed = append(j.swaps, sequel.swaps...), j.plan.Incomplete || sequel.plan.Incomplete, true
 }
 
 // look returns the answers to the queries whose files still exist.
 func (r *Repacker) look(ctx context.Context, shard uint32, cover *lease.Read, fileQueries []*catalog.FileQuery) ([]*catalog.Answer, error) {
+	return r.lookBy(ctx, r.meta.AskAll, shard, cover, catalog.MaxPage, fileQueries)
+}
+
+type asker func(ctx context.Context, shard uint32, queries []*catalog.Query) ([]*catalog.Answer, error)
+
+func (r *Repacker) lookBy(ctx context.Context, ask asker, shard uint32, cover *lease.Read, extents int32, fileQueries []*catalog.FileQuery) ([]*catalog.Answer, error) {
 	queries := make([]*catalog.Query, len(fileQueries))
 	for i, fileQuery := range fileQueries {
-		fileQuery.Reader, fileQuery.Limit, fileQuery.Detail = r.session.Holder(), catalog.MaxPage, true
+		fileQuery.Reader, fileQuery.Limit, fileQuery.Detail = r.session.Holder(), extents, true
 		queries[i] = fileQuery.Query()
 	}
-	answers, err := r.meta.AskAll(ctx, shard, queries)
+	answers, err := ask(ctx, shard, queries)
 	leaseless := func(a *catalog.Answer) bool { return a.Outcome() == catalog.Outcome_OUTCOME_NO_LEASE }
 	if slices.ContainsFunc(answers, leaseless) {
 		if err = r.session.Refresh(ctx, shard); err == nil {
-			answers, err = r.meta.AskAll(ctx, shard, queries)
+			answers, err = ask(ctx, shard, queries)
 		}
 	}
 	answers = slices.DeleteFunc(answers, func(a *catalog.Answer) bool { return a.Outcome() != catalog.Outcome_OUTCOME_DONE })

@@ -14,30 +14,31 @@ import (
 	"fernhill.example/quarry/test/rig"
 )
 
-// The repacker cannot know how long the windows are before it has them, so short ones stand in for long ones.
+// The repacker cannot know how long the windows are before it has them, so those of a few hundred extents stand in for full ones.
 func TestARepackerThatReturnsToABacklogAsksForNoMoreWindowsThanFit(t *testing.T) {
-	const shards, files, windowBytes = 32, 32 * 24, catalog.MaxPage * 400
+	const shards, count, extentBytes = 16, 16 * 20, 400
 	t.Parallel()
 	rig.Play(t, rig.Shape{Shards: shards, Memory: budget.LeastBytes}, func(c *rig.Cluster) {
 		name := func(i int) string { return fmt.Sprint("default/", i) }
 		c.Processes["repacker-1"].Kill()
-		task.Each(c.Runtime, files, files, func(i int) { c.Must(c.Append(name(i), []byte("a line"))) })
+		task.Each(c.Runtime, count, 16, func(i int) { appendLines(c, name(i), 300) })
 		c.Sleep(2 * catalog.RepackDelay)
 		asked, most := 0, 0
 		c.Carry = func(ctx context.Context, from string, message rpc.Message) error {
 			if ask, ok := message.(*meta.AskRequest); ok && from == "repacker-1" && ask.Queries[0].GetFileQuery() != nil {
-				asked += len(ask.Queries)
+				extents := len(ask.Queries) * int(ask.Queries[0].GetFileQuery().Limit)
+				asked += extents
 				most = max(most, asked)
 				task.Sleep(ctx, c.Processes[from], 300*time.Millisecond)
-				asked -= len(ask.Queries)
+				asked -= extents
 			}
 			return nil
 		}
 		c.Start("repacker-1")
-		for i := range files {
+		for i := range count {
 			c.Until("the repack of "+name(i), time.Minute, func() bool { return !c.Extents(name(i))[0].Chunk.Staged })
 		}
 		share := budget.Memory(budget.LeastBytes).Of(budget.Windows)
-		c.Check(most > 16 && int64(most)*windowBytes <= share, "it asked for %d windows at once", most)
+		c.Check(most > 16*catalog.MaxPage && int64(most)*extentBytes <= share, "it asked for %d extents at once", most)
 	})
 }

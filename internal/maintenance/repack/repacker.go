@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// roundsAtOnce bounds the cores that rounds take, however short they are.
-	roundsAtOnce = 8
+	// mostRounds may be under way, however short they are.
+	mostRounds = 64
 	// A file that will be gone this soon is not worth repacking.
 	aboutToExpire = 30 * time.Second
 )

@@ -50,9 +50,13 @@ func TestABacklogOfLongLayoutsIsReadInBoundedAnswers(t *testing.T) {
 		for i := range files {
 			c.Scatter(fmt.Sprint("default/", i), catalog.MaxPage*3/4) // So many make it due at once.
 		}
-		c.Overhear = func(_ string, _, response rpc.Message) {
-			if r, ok := response.(*meta.Response); ok && len(r.Answers) > 0 && r.Answers[0].Entry != nil {
-				c.Check(len(r.Answers) <= 16, "%d layouts in one answer", len(r.Answers))
+		c.Overhear = func(_ string, request, _ rpc.Message) {
+			if r, ok := request.(*meta.AskRequest); ok {
+				var extents int32
+				for _, query := range r.Queries {
+					extents += query.GetFileQuery().GetLimit()
+				}
+				c.Check(extents <= 16*catalog.MaxPage, "one answer may have %d extents", extents)
 			}
 		}
 		c.Must(c.Repacker.Resume(context.Background()))

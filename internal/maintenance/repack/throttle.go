@@ -25,13 +25,20 @@ const (
 	unthrottledAfter = 15 * time.Second
 	// quietAfter spans two polls of an idle shard.
 	quietAfter = 2 * idlePause
+
+	// roundsAtOnce bounds the cores that rounds take while users write.
+	roundsAtOnce = 8
+	// A round waits for one round trip to read, two to check, one to write, and two to commit.
+	tripsInARound = 6
 )
 
-// throttle bounds the repacker's writes in progress, which users' fsyncs wait behind.
+// throttle bounds the repacker's rounds in progress, and its writes, which users' fsyncs wait behind.
 type throttle struct {
-	writes [gentle + 1]*flow.Limit
-	shards []shardPressure
-	pacer  pacer
+	writes              [gentle + 1]*turns
+	rounds, quietRounds *turns
+	distance            *distance
+	shards              []shardPressure
+	pacer               pacer
 	// All shards share the disks, so they are quiet only if none has been seen written.
 	lastWritten atomic.Int64
 	quiet       atomic.Bool
@@ -45,9 +52,13 @@ type shardPressure struct {
 }
 
 func newThrottle(rt task.Runtime, shards int) *throttle {
+	d := &distance{}
 	return &throttle{
-		writes: [...]*flow.Limit{unthrottled: flow.NewSemaphore(rt, 12), firm: flow.NewSemaphore(rt, 2), gentle: flow.NewSemaphore(rt, 1)},
-		shards: make([]shardPressure, shards+1),
+		writes:      [...]*turns{unthrottled: newTurns(rt, 12, 1, d), firm: newTurns(rt, 2, 1, d), gentle: newTurns(rt, 1, 1, d)},
+		rounds:      newTurns(rt, roundsAtOnce, tripsInARound, d),
+		quietRounds: newTurns(rt, max(roundsAtOnce, task.Cores()), tripsInARound, d),
+		distance:    d,
+		shards:      make([]shardPressure, shards+1),
 	}
 }
 
@@ -108,8 +119,16 @@ func (t *throttle) keepPace(rate *flow.Rate, now time.Duration, shard uint32, by
 	return t.pacer.reserve(rate, now, bytes, t.overdue(shard))
 }
 
-// allowance returns the limit that a write for a shard counts against, and its pace.
-func (t *throttle) allowance(shard uint32) (*flow.Limit, chunks.Pace) {
+// roundTurns lets rounds have all cores while nobody writes.
+func (t *throttle) roundTurns() *turns {
+	if t.quiet.Load() {
+		return t.quietRounds
+	}
+	return t.rounds
+}
+
+// allowance returns the turns that a write for a shard takes, and its pace.
+func (t *throttle) allowance(shard uint32) (*turns, chunks.Pace) {
 	level := urgency(t.shards[shard].urgency.Load())
 	if t.quiet.Load() {
 		return t.writes[level], chunks.Full

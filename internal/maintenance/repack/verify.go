@@ -46,7 +46,7 @@ func (r *rescuer) verifyOnce(ctx context.Context, shard uint32, slabs []uint64, 
 			bySlab[x.Chunk.Slab] = append(bySlab[x.Chunk.Slab], x)
 		}
 		for _, id := range slices.Sorted(maps.Keys(bySlab)) {
-			turn, err := r.rounds.Acquire(ctx, flow.NoKey, r.roundWeight(0))
+			turn, err := r.rounds.Acquire(ctx, flow.NoKey, r.memory.Rounds/roundsAtOnce)
 			if err != nil {
 				return nil, err
 			}

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"math/bits"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,45 +35,56 @@ func magnitude(remaining int64) int {
 	return bits.Len64(uint64(max(remaining, 0)/int64(time.Minute))) / 2
 }
 
+// packWriter takes one round's output at a time. The others wait before they take a turn from other classes' writes.
+type packWriter struct {
+	*chunks.SlabWriter
+	line *flow.Limit
+}
+
+func (r *Repacker) newPackWriter(slabWriter *chunks.SlabWriter) packWriter {
+	return packWriter{slabWriter, flow.NewSemaphore(r.rt, 1)}
+}
+
 // slabWriters holds one slab writer for each class.
 type slabWriters struct {
 	mu      sync.Mutex
-	byClass map[class]*chunks.SlabWriter
+	byClass map[class]packWriter
 }
 
-func (r *Repacker) sharedSlabWriter(c class) *chunks.SlabWriter {
+func (r *Repacker) sharedSlabWriter(c class) packWriter {
 	r.slabWriters.mu.Lock()
 	defer r.slabWriters.mu.Unlock()
 	if r.slabWriters.byClass == nil {
-		r.slabWriters.byClass = map[class]*chunks.SlabWriter{}
+		r.slabWriters.byClass = map[class]packWriter{}
 	}
-	if r.slabWriters.byClass[c] == nil {
-		r.slabWriters.byClass[c] = r.chunks.NewPackWriter(c.code, c.shard)
+	if _, made := r.slabWriters.byClass[c]; !made {
+		r.slabWriters.byClass[c] = r.newPackWriter(r.chunks.NewPackWriter(c.code, c.shard))
 	}
 	return r.slabWriters.byClass[c]
 }
 
 // write makes the swaps' new chunks. On SSDs large output gets a slab of its own, which goes as soon as its file does.
 func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error {
-	var used []*chunks.SlabWriter
+	var used []packWriter
 	bySlabWriter, onHardDisks := map[*chunks.SlabWriter][]*swap{}, placement.OnHardDisks(r.meta.Roster())
 	for _, s := range swaps {
-		slabWriter := s.slabWriter
+		var writer packWriter
 		switch {
-		case slabWriter != nil:
+		case s.slabWriter != nil:
+			writer = r.newPackWriter(s.slabWriter)
 		case len(s.data) < chunks.MaxLength || onHardDisks:
-			slabWriter = r.sharedSlabWriter(classOf(shard, s))
+			writer = r.sharedSlabWriter(classOf(shard, s))
 		default:
-			slabWriter = r.chunks.NewPackWriter(s.code, shard)
-			defer slabWriter.Close()
+			writer = r.newPackWriter(r.chunks.NewPackWriter(s.code, shard))
+			defer writer.Close()
 		}
-		if !slices.Contains(used, slabWriter) {
-			used = append(used, slabWriter)
+		if bySlabWriter[writer.SlabWriter] == nil {
+			used = append(used, writer)
 		}
-		bySlabWriter[slabWriter] = append(bySlabWriter[slabWriter], s)
+		bySlabWriter[writer.SlabWriter] = append(bySlabWriter[writer.SlabWriter], s)
 	}
 	errs := make([]error, len(used))
-	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = r.writeBatches(ctx, shard, used[i], bySlabWriter[used[i]]) })
+	task.Each(r.rt, len(used), len(used), func(i int) { errs[i] = r.writeBatches(ctx, shard, used[i], bySlabWriter[used[i].SlabWriter]) })
 	return errors.Join(errs...)
 }
 
@@ -83,7 +93,12 @@ func (r *Repacker) write(ctx context.Context, shard uint32, swaps []*swap) error
 const freeingBatchBytes = 128 << 10
 
 // writeBatches writes in batches of about one full chunk.
-func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter *chunks.SlabWriter, swaps []*swap) error {
+func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter packWriter, swaps []*swap) error {
+	place, err := slabWriter.line.Acquire(ctx, flow.NoKey, 1)
+	if err != nil {
+		return err
+	}
+	defer place.Release()
 	var payloads [][]byte
 	var outputs []*output
 	for _, s := range swaps {
@@ -109,12 +124,12 @@ func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter *c
 		} else if delay := r.throttle.delay(r.rt.Elapsed(), shard, bytes); delay > 0 {
 			task.Sleep(ctx, r.rt, delay)
 		}
-		turn, err := writes.Acquire(ctx, flow.NoKey, 1)
+		endTurn, err := writes.take(ctx)
 		if err != nil {
 			return err
 		}
 		written, err := slabWriter.WriteAtPace(ctx, payloads[:count], pace)
-		turn.Release()
+		endTurn()
 		if err != nil {
 			for _, o := range outputs {
 				o.swap.starved = pace == chunks.Freeing && errors.Is(err, chunks.ErrNoSpace)
