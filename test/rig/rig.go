@@ -65,6 +65,7 @@ type Cluster struct {
 	world    *sim.World
 	network  *sim.Network
 	machines map[string]*machine
+	links    map[string]*links
 	shape    Shape
 }
 
@@ -148,12 +149,12 @@ func (o overheard) Call(ctx context.Context, address string, route rpc.Route, re
 func (o overheard) carry(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
 	carry := o.cluster.Carry
 	if carry == nil {
-		return o.Network.Call(ctx, address, route, request, response)
+		return o.callOverLinks(ctx, address, route, request, response)
 	}
 	if err := carry(ctx, o.from, request); err != nil {
 		return err
 	}
-	if err := o.Network.Call(ctx, address, route, request, response); err != nil {
+	if err := o.callOverLinks(ctx, address, route, request, response); err != nil {
 		return err
 	}
 	if checked, ok := response.(interface{ Unwrap() rpc.Message }); ok {

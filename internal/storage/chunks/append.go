@@ -30,6 +30,8 @@ const (
 // the data fragments stay, and the parity does not.
 const warmCopy = 0
 
+const shortSliceBytes, longSliceBytes = 512 << 10, 2 << 20
+
 // append sends frames to one copy in slices, so that network and disk work at the same time.
 func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset int64, frames []byte, growthBytes int, pace Pace) error {
 	record := to.record
@@ -37,11 +39,15 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 	if copyIndex >= warmCopy+record.Code.Needed() && record.Kind != catalog.SlabKind_SLAB_KIND_STAGING {
 		synced = store.Durability_DURABILITY_SYNCED_UNCACHED
 	}
-	sliceBytes, durability := 2<<20, store.Durability_DURABILITY_DEFERRED
+	mostBytes, durability := longSliceBytes, store.Durability_DURABILITY_DEFERRED
 	if pace == Yielding && !c.onHardDisk(held) {
-		sliceBytes, durability = 512<<10, synced
+		mostBytes, durability = shortSliceBytes, synced
 	}
 	for len(frames) > 0 {
+		sliceBytes := shortSliceBytes
+		if len(frames) > sliceBytes {
+			sliceBytes = c.up.SliceBytes(shortSliceBytes, mostBytes)
+		}
 		request := &store.AppendRequest{Id: &store.CopyID{Slab: record.Id, Copy: held.Id}, Offset: offset, Durability: durability, SpaceClass: spaceClassFor(record, pace)}
 		request.MayGetGaps = record.Kind == catalog.SlabKind_SLAB_KIND_PACK
 		if offset == 0 {
@@ -62,7 +68,7 @@ func (c *Client) append(ctx context.Context, to *openSlab, copyIndex int, offset
 func (c *Client) sendSlice(ctx context.Context, to string, request *store.AppendRequest) error {
 	const mostCalls = 3
 	for calls := 1; ; calls++ {
-		err := c.up.carry(len(request.Frames), func() error { return c.stores.Append(ctx, c.address(to), request) })
+		err := c.up.Carry(to, len(request.Frames), func() error { return c.stores.Append(ctx, c.address(to), request) })
 		if !errors.Is(err, rpc.ErrBroken) || calls == mostCalls {
 			return err
 		}

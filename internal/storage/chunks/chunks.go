@@ -1,6 +1,7 @@
 package chunks
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -10,9 +11,11 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/keyring"
 	"fernhill.example/quarry/internal/metadata/lease"
 	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/storage/codec"
@@ -25,8 +28,11 @@ const (
 	// MaxLength is the length of the chunks that large writes and repacks make.
 	MaxLength = 8 << 20
 
-	// retryTimeout bounds all attempts at one write or read.
-	retryTimeout   = 20 * time.Second
+	// retryTimeout bounds all attempts at one write or read, unless a full link is to blame.
+	retryTimeout = 20 * time.Second
+	// allCopiesSilent is how long a long write waits before a hedge if none of its stores answers. That is more likely the link's fault.
+	allCopiesSilent = 2 * time.Second
+
 	cachedSlabs    = 1 << 16
 	recentSuspects = 1024
 	recentlyGone   = 64
@@ -60,7 +66,7 @@ type Client struct {
 	longBlocks            *flow.Limit
 	logger                *slog.Logger
 	buffers               *rpc.BufferPool
-	up, down              *link
+	up, down              *health.Link
 	laggards              *laggards
 	requestsAtOnce        int
 
@@ -88,17 +94,24 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 	return &Client{
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: picker, stagingPicker: picker.ForStaging(), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
-		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, up: newLink(rt), down: newLink(rt), laggards: newLaggards(),
+		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, laggards: newLaggards(),
+		up: health.NewLink(rt, health.LinkConfig{FirstScout: allCopiesSilent}), down: health.NewLink(rt, health.LinkConfig{}),
 		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone, primers: primers, requestsAtOnce: requestsAtOnce,
 	}
 }
 
-// ForBulk returns a Client for work that moves many bytes and can wait. It is slower to go around a store, and copes with a slow link.
+// ForBulk returns a Client for work that moves many bytes and can wait. It is slower to go around a store.
 func (c *Client) ForBulk() *Client {
 	bulk := *c
-	bulk.up, bulk.down = newPatientLink(c.rt), newPatientLink(c.rt)
+	bulk.up = health.NewLink(c.rt, health.LinkConfig{Patient: true, FirstScout: allCopiesSilent})
+	bulk.down = health.NewLink(c.rt, health.LinkConfig{Patient: true})
 	bulk.requestsAtOnce = bulkRequestsAtOnce
 	return &bulk
+}
+
+// turnOn returns a transfer's turn on a link, which the access keys share.
+func turnOn(ctx context.Context, link *health.Link, bytes int, stores ...string) *health.Turn {
+	return link.Turn(keyring.From(ctx).FlowKey(), bytes, stores...)
 }
 
 func (c *Client) address(store string) string { return c.meta.Roster().Node(store).Target() }

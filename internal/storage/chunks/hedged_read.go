@@ -45,7 +45,7 @@ func (c *Client) ask(ctx context.Context, q hedgedRead, held *catalog.Copy) {
 	c.rt.Go(func() {
 		request := &store.ReadRequest{Id: &store.CopyID{Slab: q.slab, Copy: held.Id}, Offsets: q.offsets, Lengths: q.lengths}
 		var pooled *store.PooledBuffer
-		err := c.down.carry(q.bytes, func() (err error) {
+		err := c.down.Carry(held.Store, q.bytes, func() (err error) {
 			pooled, err = c.readOn(ctx, held.Store, request)
 			return err
 		})

@@ -90,7 +90,7 @@ func (c *Client) peek(ctx context.Context, parts []Part) bool {
 		if !c.picker.Responsive(held.Store) {
 			return false
 		}
-		if c.ask(ctx, q, held); !c.down.wait(ctx, q.arrived, peekPatience*slowAfter(spans.bytes)+c.graceOn(hardDiskGrace, held), spans.bytes) {
+		if c.ask(ctx, q, held); !c.down.Wait(ctx, q.arrived, peekPatience*slowAfter(spans.bytes)+c.graceOn(hardDiskGrace, held), spans.bytes) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(held.Store)
 			}

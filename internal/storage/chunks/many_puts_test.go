@@ -8,13 +8,11 @@ import (
 
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // The link carries a file's three copies in two seconds, as one of 100 Mbit/s does with files of 8 MB.
 func TestManyLargePutsShareASlowLink(t *testing.T) {
-	knownbug.Open(t, "many-large-puts-all-time-out")
 	const length, puts = 1 << 20, 30
 	rig.Play(t, rig.Shape{Stores: 4}, func(c *rig.Cluster) {
 		content := make([]byte, length)

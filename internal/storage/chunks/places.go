@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/store"
@@ -27,6 +28,8 @@ type placesInUse struct {
 	copies  []*catalog.Copy
 	abandon context.CancelCauseFunc
 	doubted atomic.Bool
+	// onLink may be nil.
+	onLink *health.Turn
 }
 
 // doubt is for a read that has no copy left to ask. While it waits, the slab is looked up again and again,
@@ -35,6 +38,7 @@ func (p *placesInUse) doubt(ctx context.Context) {
 	if p.doubted.Swap(true) {
 		return
 	}
+	p.onLink.Leave()
 	c := p.client
 	isNew := func(held *catalog.Copy) bool {
 		return held.Store != "" && !slices.ContainsFunc(p.copies, func(known *catalog.Copy) bool { return known.Store == held.Store && known.Id == held.Id })

@@ -10,6 +10,7 @@ import (
 
 	"fernhill.example/quarry/internal/base/entry"
 	"fernhill.example/quarry/internal/base/flow"
+	"fernhill.example/quarry/internal/base/health"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
@@ -174,18 +175,14 @@ func (c *Client) Read(ctx context.Context, parts []Part) error {
 // readStored fills parts that count their chunks' stored bytes. It makes every request
 // once before it repeats any, or a lost slab would use up the time that the others have.
 func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadError) {
-	bytes := 0
-	for _, part := range parts {
-		bytes += int(part.Length)
-	}
-	ctx, cancel := c.down.withRunningTime(ctx, retryTimeout, bytes)
+	ctx, cancel := c.down.WithRunningTime(ctx, retryTimeout, lengthOf(parts))
 	defer cancel()
 	backoff := task.Backoff{First: 20 * time.Millisecond, Longest: time.Second}
 	var cut []Part
 	isFrame := map[*entry.Extent]bool{}
 	for requests, tries := requestsFor(parts), 1; len(requests) > 0; tries++ {
 		errs := make([]error, len(requests))
-		task.Each(c.rt, len(requests), c.requestsAtOnce, func(i int) { requests[i], errs[i] = c.readSlab(ctx, requests[i]) })
+		task.Each(c.rt, len(requests), c.requestsAtOnce, func(i int) { requests[i], errs[i] = c.readSlab(ctx, requests[i], tries) })
 		hopeful := func(err error) bool { return err != nil && !errors.Is(err, ErrGone) }
 		again := slices.ContainsFunc(errs, hopeful) && backoff.Sleep(ctx, c.rt)
 		var repeated, singly [][]Part
@@ -218,6 +215,13 @@ func (c *Client) readStored(ctx context.Context, parts []Part, failure *ReadErro
 			failure.add(part.Chunk, part.Skip, part.Length, fmt.Errorf("%w with slab %x: %w", ErrUnavailable, part.Chunk.Slab, store.ErrDamaged))
 		}
 	}
+}
+
+func lengthOf(parts []Part) (bytes int) {
+	for _, part := range parts {
+		bytes += int(part.Length)
+	}
+	return bytes
 }
 
 // appendFrames appends one request for each frame that the parts touch. A request fails
@@ -270,12 +274,17 @@ func requestsFor(parts []Part) (requests [][]Part) {
 
 // readSlab tries the copies where the slab was last seen. With an error it returns
 // the parts that are still to be filled, and the next try looks the slab up again.
-func (c *Client) readSlab(ctx context.Context, parts []Part) ([]Part, error) {
+func (c *Client) readSlab(ctx context.Context, parts []Part, try int) ([]Part, error) {
 	chunk := parts[0].Chunk
 	copies, err := c.locate(ctx, chunk)
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	places := &placesInUse{client: c, chunk: chunk, copies: copies, abandon: cancel}
+	if bytes := lengthOf(parts); len(copies) > 0 && try == 1 && bytes > health.LongCallBytes { // A wait starts the timeout anew, so only the first try has one.
+		places.onLink = turnOn(ctx, c.down, bytes, c.byPreference(copies, warmCopy)[0].Store)
+		defer places.onLink.Leave()
+		err = places.onLink.Await(ctx)
+	}
 	if err == nil && chunk.Code.Striped() {
 		err = c.readStripe(ctx, places, parts)
 	} else if err == nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"fernhill.example/quarry/internal/base/task"
+	"fernhill.example/quarry/internal/metadata/catalog"
 	"fernhill.example/quarry/internal/storage/slab"
 	"fernhill.example/quarry/internal/storage/store"
 )
@@ -21,11 +22,14 @@ func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Pa
 		starts[i] = wanted.add(offset, length)
 	}
 	id, bytes, copies := parts[0].Chunk.Slab, wanted.bytes, places.copies
-	ctx, cancel := c.down.withTimeout(ctx, silentAfter(bytes), bytes)
+	ctx, cancel := c.down.WithTimeout(ctx, silentAfter(bytes), bytes)
 	defer cancel()
 	first := warmCopy
 	if parts[0].Chunk.Staged {
 		first = int(c.rt.Random() % uint64(len(copies)))
+	}
+	if places.onLink != nil && c.down.IsFull() {
+		first = c.leastBusy(copies, first)
 	}
 	copies = c.byPreference(copies, first)
 	q := newHedgedRead(id, wanted, len(copies))
@@ -39,7 +43,7 @@ func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Pa
 		if asked == len(copies) {
 			places.doubt(ctx)
 		}
-		if !c.down.wait(ctx, q.arrived, timeout, bytes) {
+		if !c.down.Wait(ctx, q.arrived, timeout, bytes) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(copies[asked-1].Store)
 			}
@@ -63,6 +67,18 @@ func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Pa
 		}
 	}
 	return missing, cmp.Or(err, context.Cause(ctx))
+}
+
+// leastBusy returns the copy to ask while reads wait for their turns. That is the usual one, which is
+// cached, unless another's store has under half as many calls to answer.
+func (c *Client) leastBusy(copies []*catalog.Copy, usual int) int {
+	chosen, fewest := usual, (c.down.CallsTo(copies[usual].Store)+1)/2
+	for i, held := range copies {
+		if calls := c.down.CallsTo(held.Store); calls < fewest && c.picker.Responsive(held.Store) {
+			chosen, fewest = i, calls
+		}
+	}
+	return chosen
 }
 
 func fillAll(parts []Part, filled []bool, frames []byte, starts []int64) bool {

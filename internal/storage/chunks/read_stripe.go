@@ -84,7 +84,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		r.starts = append(r.starts, wanted.add(cut.Offset, cut.Length))
 	}
 	bytes := wanted.bytes
-	ctx, cancel := c.down.withTimeout(ctx, silentAfter(bytes), bytes)
+	ctx, cancel := c.down.WithTimeout(ctx, silentAfter(bytes), bytes)
 	defer cancel()
 	own := r.copies[r.cuts[0].Fragment]
 	slow := 2*slowAfter(bytes) + c.graceOn(hardDiskGrace, own)
@@ -110,7 +110,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		if asked == len(order) {
 			r.doubt(ctx)
 		}
-		if !c.down.wait(ctx, q.arrived, timeout, bytes) {
+		if !c.down.Wait(ctx, q.arrived, timeout, bytes) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(waiting...)
 			}

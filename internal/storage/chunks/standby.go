@@ -199,7 +199,7 @@ func (w *SlabWriter) passesTrial(slab *openSlab) bool {
 // awaitAside reports whether an attempt that no user waits for has succeeded.
 func (w *SlabWriter) awaitAside(a *attempt) bool {
 	defer a.cancel()
-	w.client.up.wait(context.Background(), a.over, asideTimeout, 0)
+	w.client.up.Wait(context.Background(), a.over, asideTimeout, 0)
 	waiting, err := a.state()
 	if err != nil {
 		return false
