@@ -45,7 +45,34 @@ func (c *Cluster) linksOf(name string) *links {
 	return c.links[name]
 }
 
+// Refuse has one node's calls and messages to another fail at once, as a firewall that rejects its connections does.
+func (c *Cluster) Refuse(from, to string) {
+	if c.refused == nil {
+		c.refused = map[[2]string]bool{}
+	}
+	c.refused[[2]string{from, to}] = true
+}
+
+func (o overheard) isRefused(address string) bool {
+	if o.cluster.refused == nil {
+		return false
+	}
+	target, _ := rpc.ParseTarget(address) // The network refuses a bad one.
+	return o.cluster.refused[[2]string{o.from, target.Address}]
+}
+
+func (o overheard) Send(address string, route rpc.Route, message rpc.Message) error {
+	if o.isRefused(address) {
+		return rpc.ErrNotSent
+	}
+	return o.Network.Send(address, route, message)
+}
+
 func (o overheard) callOverLinks(ctx context.Context, address string, route rpc.Route, request, response rpc.Message) error {
+	if o.isRefused(address) {
+		task.Sleep(ctx, o.cluster.Processes[o.from], time.Millisecond)
+		return rpc.ErrNotSent
+	}
 	if o.cluster.links == nil {
 		return o.Network.Call(ctx, address, route, request, response)
 	}

@@ -65,6 +65,7 @@ type Cluster struct {
 	world    *sim.World
 	network  *sim.Network
 	machines map[string]*machine
+	refused  map[[2]string]bool
 	links    map[string]*links
 	shape    Shape
 }

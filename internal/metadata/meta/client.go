@@ -120,7 +120,7 @@ func NewClient(rt task.Runtime, network rpc.Network, cluster config.Cluster) *Cl
 	c.breakers = health.NewBreakers[uint64](rt, avoidFor, avoidFor)
 	c.informed, c.successorWaits = make(chan struct{}), task.NewJobs[uint64](rt)
 	c.adopted, c.rootMissed = task.NewSignal(), task.NewSignal()
-	c.detours.unreached, c.detours.checks = map[uint64]detour{}, task.NewJobs[uint64](rt)
+	c.detours.unreached, c.detours.checks, c.detours.searches = map[uint64]detour{}, task.NewJobs[uint64](rt), task.NewJobs[uint64](rt)
 	c.refreshes = flow.NewLimit(rt, flow.Config{Capacity: refreshesAtOnce, OperatorRoom: refreshesAtOnce, Queue: flow.Unbounded, Wait: retryTimeout})
 	c.roster.Store(roster.Founding(cluster))
 	for shard := uint32(1); int(shard) <= cluster.Shards; shard++ {
@@ -258,7 +258,7 @@ func (c *Client) callAfter(ctx context.Context, first *attempt, group uint32, ro
 		case response.Leader != 0 && c.address(response.Leader) == "":
 			c.borrowRoster(ctx, c.address(node)) // Whoever names a leader knows where it is.
 		case response.Leader != 0:
-			if c.detours.consider(response.Leader, node, sent); mayStep {
+			if c.heardOfLeader(group, response.Leader); mayStep {
 				sender.From(ctx).Progress() // One redirect takes no fault. More of them are a search for a leader, which stalls a request.
 			}
 		}

@@ -1,10 +1,10 @@
 package meta
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -15,35 +15,24 @@ import (
 )
 
 // A broken route or a firewall may keep a client from a leader that its followers still hear. No election helps
-// then. So if a replica names a leader that the client has been failing to reach, the client sends that leader's
-// requests through the replica, until it can be reached again. The replica checks each as if it were its own.
+// then. So if a leader falls silent, or a replica names one that the client has failed to reach, the client probes it
+// through each of the other replicas. If only such a probe is answered, the client sends that leader's requests
+// the same way, until it can be reached again. The replica checks each as if it were its own.
 
-// detourAfter is longer than followers go on naming a leader that has died.
-const detourAfter = time.Second
+// searchPause lies between the searches for a way to one node.
+const searchPause = 250 * time.Millisecond
 
 // detours are a client's ways to the meta nodes whose last call got no answer.
 type detours struct {
 	mu        sync.RWMutex
 	unreached map[uint64]detour
-	// checks are the probes of the direct way.
-	checks *task.Jobs[uint64]
+	// checks are the probes of the direct way, and searches those of all ways.
+	checks, searches *task.Jobs[uint64]
 }
 
 type detour struct {
-	// since is when the first of the unanswered calls failed.
-	since time.Duration
-	// through is the node that forwards, or zero.
-	through uint64
-}
-
-// consider takes note that a replica, asked at some moment, has named a leader.
-func (d *detours) consider(leader, replica uint64, asked time.Duration) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	through := cmp.Or(d.unreached[replica].through, replica) // No request is forwarded twice.
-	if way, ok := d.unreached[leader]; ok && replica != leader && through != leader && asked-way.since >= detourAfter {
-		d.unreached[leader] = detour{way.since, through}
-	}
+	// through is the node that forwards, or zero. failed is the last one through which a call has failed.
+	through, failed uint64
 }
 
 func (d *detours) to(node uint64) (way detour, unreached bool) {
@@ -53,20 +42,74 @@ func (d *detours) to(node uint64) (way detour, unreached bool) {
 	return way, unreached
 }
 
-// failed also ends a detour, as the node may have died. If it has not, some replica will soon name it again.
-func (d *detours) failed(node uint64, now time.Duration) {
+// take reports whether the way is a new one.
+func (d *detours) take(node, through uint64) (isNew bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if way, ok := d.unreached[node]; ok {
-		now = way.since
+	way := d.unreached[node]
+	d.unreached[node] = detour{through, way.failed}
+	return way.through != through
+}
+
+// failed takes in a call to a node that was sent to a target. It ends a detour through that, as either may have died.
+func (d *detours) failed(node, target uint64) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	way := d.unreached[node]
+	if way.through == target {
+		way = detour{failed: target}
 	}
-	d.unreached[node] = detour{since: now}
+	d.unreached[node] = way
 }
 
 func (d *detours) reached(node uint64) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	delete(d.unreached, node)
+}
+
+// heardOfLeader takes note that a replica has named a group's leader.
+func (c *Client) heardOfLeader(group uint32, leader uint64) {
+	if way, unreached := c.detours.to(leader); unreached && way.through == 0 {
+		c.searchWay(group, leader)
+	}
+}
+
+// searchWay probes a node directly, and through the other replicas of a group. The direct way has a head start,
+// and the way that has failed last comes last.
+func (c *Client) searchWay(group uint32, node uint64) {
+	c.detours.searches.Start(node, func() {
+		ctx, cancel := c.rt.WithTimeout(context.Background(), probeTime)
+		defer cancel()
+		began, ways := c.rt.Elapsed(), append(c.otherHolders(group, node), node)
+		before, _ := c.detours.to(node)
+		task.Each(c.rt, len(ways), len(ways), func(i int) {
+			request, response := &ProbeRequest{}, &Response{}
+			if ways[i] != node {
+				request.ForwardTo = node
+			}
+			if c.network.Call(ctx, c.address(ways[i]), probeRoute, request, response) != nil || response.Status == Status_STATUS_NOT_FORWARDED {
+				return
+			}
+			lead := max(probeGrace, c.rt.Elapsed()-began)
+			if ways[i] == before.failed {
+				lead *= 2
+			}
+			switch {
+			case ways[i] == node:
+				c.detours.reached(node)
+			case !task.Sleep(ctx, c.rt, lead):
+			case c.detours.take(node, ways[i]):
+				c.breakers.TripIfSilent(node, 0) // That ends the attempts which have gone the old way.
+			}
+			cancel()
+		})
+		task.Sleep(context.Background(), c.rt, began+searchPause-c.rt.Elapsed())
+	})
+}
+
+func (c *Client) otherHolders(group uint32, node uint64) []uint64 {
+	return slices.DeleteFunc(slices.Clone(c.Roster().Groups[group].Holders()), func(id uint64) bool { return id == node })
 }
 
 // callNode makes one call to a meta node, by a detour if there is one.
@@ -84,10 +127,10 @@ func (c *Client) callNode(ctx context.Context, node uint64, route rpc.Route, req
 	case err == nil && target == node && unreached:
 		c.detours.reached(node)
 	case err == nil && response.Status == Status_STATUS_NOT_FORWARDED:
-		c.detours.failed(node, c.rt.Elapsed())
+		c.detours.failed(node, target)
 		return fmt.Errorf("%w by %s", rpc.ErrNotSent, c.name(target))
 	case err != nil && (ctx.Err() == nil || c.rt.Elapsed()-sent >= heartbeatTimeout): // Not if its caller has just left.
-		c.detours.failed(node, c.rt.Elapsed())
+		c.detours.failed(node, target)
 	}
 	return err
 }

@@ -3,7 +3,6 @@ package meta
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"fernhill.example/quarry/internal/base/task"
@@ -31,7 +30,8 @@ func (c *Client) awaitSuccessor(node uint64) {
 		if task.Sleep(ctx, c.rt, probeGrace); !leads || !c.breakers.IsSilent(node, unheardFor) {
 			return
 		}
-		others := slices.DeleteFunc(slices.Clone(c.Roster().Groups[group].Holders()), func(id uint64) bool { return id == node })
+		c.searchWay(group, node)
+		others := c.otherHolders(group, node)
 		task.Each(c.rt, len(others), len(others), func(i int) {
 			response := &Response{}
 			err := c.network.Call(ctx, c.address(others[i]), successorRoute, &SuccessorRequest{Group: group, Leader: node}, response)
