@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"sync"
@@ -26,8 +27,8 @@ const (
 type readiness struct {
 	probe func(context.Context) error
 
-	// failing is set if the last probe has failed. Only one caller then waits for the next.
-	failing atomic.Bool
+	// failure is set if the last probe has failed. Only one caller then waits for the next.
+	failure atomic.Pointer[error]
 	askedAt atomic.Pointer[time.Time]
 
 	mu       sync.Mutex
@@ -70,17 +71,17 @@ func (r *readiness) outlast(ctx context.Context) (context.Context, context.Cance
 
 func (r *readiness) check(running context.Context) error {
 	r.refresh(running)
-	switch {
+	switch failure := r.failure.Load(); {
 	case running.Err() != nil:
 		return errors.New("the gateway is stopping")
-	case r.failing.Load():
-		return errors.New("the gateway gets no answer from the metadata: see quarry status")
+	case failure != nil:
+		return fmt.Errorf("%w: see quarry status", *failure)
 	}
 	return nil
 }
 
 func (r *readiness) refresh(running context.Context) {
-	if !r.failing.Load() {
+	if r.failure.Load() == nil {
 		r.mu.Lock()
 	} else if !r.mu.TryLock() {
 		return
@@ -89,7 +90,11 @@ func (r *readiness) refresh(running context.Context) {
 	if time.Since(r.probedAt) > probeLife {
 		ctx, cancel := context.WithTimeout(running, probeTimeout)
 		defer cancel()
-		r.failing.Store(r.probe(ctx) != nil)
+		if err := r.probe(ctx); err != nil {
+			r.failure.Store(&err)
+		} else {
+			r.failure.Store(nil)
+		}
 		r.probedAt = time.Now()
 	}
 }

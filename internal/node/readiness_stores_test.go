@@ -2,16 +2,17 @@ package node_test
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
+	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/test/rig"
 )
 
 // Files.Probe decides what /readyz answers.
 func TestAGatewayThatReachesNoStoreIsNotReady(t *testing.T) {
-	knownbug.Open(t, "haproxy-keeps-a-gateway-that-reaches-no-store")
 	t.Parallel()
 	rig.Play(t, rig.Shape{Metas: 3, Replicas: 3}, func(c *rig.Cluster) {
 		const name = "default/log"
@@ -30,4 +31,47 @@ func TestAGatewayThatReachesNoStoreIsNotReady(t *testing.T) {
 		c.Check(err != nil, "an append succeeded without a store")
 		c.Check(!isReady(), "the gateway is ready, though an append got: %v", err)
 	})
+}
+
+// Each of two gateways loses some of four stores, in silence or by refusals. haproxy waits a second for an answer.
+func TestAGatewayThatCannotWriteIsReadyOnlyIfNoneCanAndItCanRead(t *testing.T) {
+	t.Parallel()
+	const stores, needed = 4, 3
+	for seed := range uint64((stores + 1) * (stores + 1)) {
+		rig.Play(t, rig.Shape{Variation: seed, Stores: stores}, func(c *rig.Cluster) {
+			c.AddGateway("gateway-2")
+			draw, reached := rand.New(rand.NewPCG(seed, 0)), []int{int(seed) % (stores + 1), int(seed) / (stores + 1)}
+			for g, count := range reached {
+				for _, store := range draw.Perm(stores)[count:] {
+					[]func(from, to string){c.Cut, c.Refuse}[draw.IntN(2)](fmt.Sprint("gateway-", g+1), fmt.Sprint("store-", store+1))
+				}
+			}
+			c.Sleep(3 * time.Second)
+			want := reached[0] >= needed || reached[0] > 0 && reached[1] < needed
+			ready, took := probe(c.Gateway)
+			c.Check(ready == want && (!ready || took < time.Second), "the gateways reach %v stores, and the first said %v after %v", reached, ready, took)
+		})
+	}
+}
+
+// No gateway can write then, both before and after the store counts as down.
+func TestAGatewayStaysReadyWhileOneOfThreeStoresIsFrozen(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		c.Processes["store-2"].Pause()
+		for range 30 {
+			ready, took := probe(c.Gateway)
+			c.Check(ready && took < time.Second, "the gateway said %v after %v", ready, took)
+			c.Sleep(time.Second / 2)
+		}
+	})
+}
+
+func probe(g *node.Gateway) (ready bool, took time.Duration) {
+	began := g.Runtime.Elapsed()
+	ctx, cancel := g.Runtime.WithTimeout(context.Background(), 2*time.Second)
+	defer cancel()
+	ready = g.Files.Probe(ctx) == nil
+	return ready, g.Runtime.Elapsed() - began
 }

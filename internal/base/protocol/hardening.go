@@ -6,6 +6,9 @@ const RefusedRepeats = Hardening
 // SentFingerprints tells the repeat of a change of a bucket by what its client has sent, and not by the rules that a gateway makes of that.
 const SentFingerprints = Hardening
 
+// ComparedReach lets a gateway that reaches too few stores for a write ask the others whether they do, before it says that it is not ready.
+const ComparedReach = Hardening
+
 // SharedScans has a gateway name the access key of each long layout that it reads, so that a meta node can share its views between keys.
 const SharedScans = Hardening
 

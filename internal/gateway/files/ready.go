@@ -2,6 +2,7 @@ package files
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"fernhill.example/quarry/internal/base/task"
@@ -11,9 +12,21 @@ import (
 // probedShards bounds the cost of Probe in a large cluster.
 const probedShards = 4
 
-// Probe fails unless one of a few shards answers a lookup before ctx ends. It does not
-// need them all, since a single stopped shard would then take every gateway out of service.
+var errNoShard = errors.New("the gateway gets no answer from the metadata")
+
+// Probe fails unless the gateway shows, before ctx ends, that it reaches the shards and the stores.
 func (s *Service) Probe(ctx context.Context) error {
+	stores := task.Start(s.rt, func() (struct{}, error) { return struct{}{}, s.fetcher.chunks.CheckReach(ctx) })
+	if err := s.probeShards(ctx); err != nil {
+		return err
+	}
+	_, err := stores.Result()
+	return err
+}
+
+// probeShards needs one of a few shards to answer a lookup. It does not need them all,
+// since a single stopped shard would then take every gateway out of service.
+func (s *Service) probeShards(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	errs := make([]error, min(s.meta.Shards(), probedShards))
@@ -26,5 +39,5 @@ func (s *Service) Probe(ctx context.Context) error {
 	if slices.Contains(errs, nil) {
 		return nil
 	}
-	return errs[0]
+	return errNoShard
 }

@@ -2,8 +2,6 @@ package meta_test
 
 import (
 	"fmt"
-	"os"
-	"strconv"
 	"testing"
 	"time"
 
@@ -52,16 +50,15 @@ func TestOneBrokenLinkPausesWritesBriefly(t *testing.T) {
 				if seed++; i == j || k >= 2 && i > j || testing.Short() && i > 0 && j > 0 && seed%8 != 0 {
 					continue
 				}
-				shape := rig.Shape{Variation: seed + VAR, Metas: 3, Replicas: 3, Shards: 3, Stores: 4}
+				shape := rig.Shape{Variation: seed, Metas: 3, Replicas: 3, Shards: 3, Stores: 4}
 				t.Run(fmt.Sprint(from, " to ", to, " ", broken.name), func(t *testing.T) {
 					t.Parallel()
 					rig.Play(t, shape, func(c *rig.Cluster) {
-						longestAppend(c, 6*time.Second)
+						longestAppend(c, 2*time.Second)
 						named := map[string]string{from: from, to: to}
 						named["store"] = c.Stores(c.NameIn(1))[0]
 						c.Runtime.AfterFunc(task.Jitter(c.Runtime, time.Second), func() { broken.do(c, named[from], named[to]) })
-						took := longestAppend(c, 25*time.Second)
-						fmt.Println("DEBUG", took.Milliseconds(), t.Name())
+						took := longestAppend(c, 10*time.Second)
 						c.Check(took <= promised, "writes paused for %v", took)
 					})
 				})
@@ -69,5 +66,3 @@ func TestOneBrokenLinkPausesWritesBriefly(t *testing.T) {
 		}
 	}
 }
-
-var VAR = func() uint64 { v, _ := strconv.Atoi(os.Getenv("VAR")); return uint64(v) }()

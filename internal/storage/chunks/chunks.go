@@ -69,6 +69,8 @@ type Client struct {
 	up, down              *health.Link
 	laggards              *laggards
 	requestsAtOnce        int
+	// gateway is set by ServeReach.
+	gateway uint64
 
 	places *lru.Cache[uint64, []*catalog.Copy]
 	// suspected holds when each slab was last reported to repair.
