@@ -19,6 +19,9 @@ const (
 	rememberedCalls = 16
 	// Until that is measured, and again after a timeout, the link is taken to be slow.
 	guessedBytesPerSecond = 1 << 20
+	// Transfers are not cut finer than they must be, as a slow disk would take as long for each small slice.
+	longestSlice, longestScoutPause = longestSilence / 4, 5 * time.Second
+	longestSilence                  = time.Minute
 	// A busy process finds all peers slow. So no call is hedged before usualCalls times the median one, up to longestUsualWait.
 	usualCalls, longestUsualWait = 6, 250 * time.Millisecond
 )
@@ -52,6 +55,9 @@ type Link struct {
 type LinkConfig struct {
 	// Patient is for work that no user waits for. Short calls count too, and a speed that is only guessed puts off hedges.
 	Patient bool
+	// Silence is how long the link may bring no call to an end, and still excuse a transfer. If it has turned slow
+	// with many bytes under way, it gets the time that those may need, up to longestSilence.
+	Silence time.Duration
 	// FirstScout is how long a call waits at least before it is hedged, while no other succeeds either.
 	FirstScout time.Duration
 }
@@ -98,11 +104,12 @@ func (l *Link) leftAt(now time.Duration) float64 {
 
 // Carry makes a call that moves so many bytes to or from a peer.
 func (l *Link) Carry(peer string, bytes int, call func() error) (err error) {
-	defer func(began time.Duration) {
+	beganAt := l.rt.Elapsed()
+	defer func() {
 		if err == nil {
-			l.median.Note(min(l.rt.Elapsed()-began, longestUsualWait/usualCalls))
+			l.median.Note(min(l.rt.Elapsed()-beganAt, longestUsualWait/usualCalls))
 		}
-	}(l.rt.Elapsed())
+	}()
 	if !l.covers(bytes) {
 		return call()
 	}
@@ -117,8 +124,8 @@ func (l *Link) Carry(peer string, bytes int, call func() error) (err error) {
 	took := l.advance() - began
 	l.callsTo.add(peer, -1)
 	if l.calls, l.bytesOnWay = l.calls-1, l.bytesOnWay-bytes; err != nil {
-		if l.bytes > 0 && l.isFull() { // Or only the quick calls would count, and each hedge would bring on more.
-			l.seconds += took.Seconds()
+		if l.bytes > 0 && l.isFull() && l.heardAt > beganAt { // Or only quick calls would count, and each hedge would bring on more.
+			l.seconds += min(took.Seconds(), hedgeShares*float64(bytes)/l.speed())
 		}
 		return err
 	}

@@ -46,8 +46,8 @@ func (l *Link) WithRunningTime(ctx context.Context, limit time.Duration, bytes i
 		for ok := true; ok; ok = task.Sleep(ctx, l.rt, step) {
 			waiting, since := t.waiting.Load() > 0, t.since.Load()
 			heardAt, silence, owed := l.standing(*since, bytes)
-			isOver, isSilent := ran.add(step, since) >= limit, silent.add(step, heardAt) >= silence
-			if isOver && (isSilent || !owed && !waiting) {
+			isOver, isSilent := ran.add(step, since) >= limit, silent.add(step, heardAt) >= max(silence, limit)
+			if isSilent || isOver && !owed && !waiting {
 				l.doubt(*since)
 				cancel(context.DeadlineExceeded)
 			}
@@ -81,7 +81,7 @@ func (l *Link) standing(since moment, bytes int) (heardAt, silence time.Duration
 	if l.heardAt <= since.at {
 		speed = min(speed, guessedBytesPerSecond)
 	}
-	silence = min(max(flow.Cost(int64(l.bytesOnWay), guessedBytesPerSecond/2), usualSilence), longestSilence)
+	silence = min(max(flow.Cost(int64(l.bytesOnWay), min(speed, guessedBytesPerSecond)/2), l.config.Silence), longestSilence)
 	return l.heardAt, silence, l.owes(since, silentShares, bytes, speed)
 }
 

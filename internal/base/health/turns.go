@@ -17,10 +17,6 @@ const (
 	burstTurns, burstBytes = 8, 64 << 20
 	// leastTurns keep the link busy while some wait for a disk, or for the busiest of their peers.
 	leastTurns = 4
-	// usualSilence is how long a link may bring no call to an end, and still excuse a transfer. If it has turned slow
-	// with many bytes under way, it gets the time that those may need, up to longestSilence.
-	usualSilence, longestSilence    = 20 * time.Second, time.Minute
-	longestScoutPause, longestSlice = usualSilence / 4, usualSilence / 4
 )
 
 // turns has the transfers that are under way, and those that wait.

@@ -18,8 +18,9 @@ import (
 
 const (
 	maxSendings = 4
-	pageBytes   = 1 << 20
-	pageTimeout = 10 * time.Second
+	// Only a whole page shows progress. So they begin short, and are cut to take about pageTime on a slow link.
+	shortestPageBytes, pageBytes = 32 << 10, 1 << 20
+	pageTime, pageTimeout        = 4 * time.Second, 10 * time.Second
 	// resendPause spaces out snapshots that fail.
 	resendPause = 500 * time.Millisecond
 )
@@ -67,10 +68,10 @@ func (h *Host) sendSnapshot(ctx context.Context, g *group, to uint64, page *Page
 	state, keys := g.applier.buffer.view(g.id, &exports)
 	defer keys.Close()
 	page.Recovery = lastRecovery(readHistory(keys))
-	s := &sending{ctx: ctx, host: h, to: to, page: page, index: state.Index}
+	s := &sending{ctx: ctx, host: h, to: to, page: page, index: state.Index, room: shortestPageBytes}
 	// Each page has a scan of its own, as an open one keeps the store from freeing anything.
 	for from := []byte{}; from != nil && s.err == nil; {
-		if page.Pairs, s.bytes, from = readPairs(keys, from); from != nil {
+		if page.Pairs, s.bytes, from = readPairs(keys, from, s.room); from != nil {
 			s.send()
 		}
 	}
@@ -97,18 +98,18 @@ func (l *leadership) heardLately(node uint64) bool {
 	return f != nil && l.now-f.heardTick < silentTicks
 }
 
-// sending is a snapshot on its way. Its page has so many bytes.
+// sending is a snapshot on its way. Its page has so many bytes, and is full with room.
 type sending struct {
-	ctx       context.Context
-	host      *Host
-	to, index uint64
-	page      *Page
-	bytes     int
-	err       error
+	ctx         context.Context
+	host        *Host
+	to, index   uint64
+	page        *Page
+	bytes, room int
+	err         error
 }
 
 func (s *sending) add(key, value []byte) bool {
-	if s.bytes >= pageBytes {
+	if s.bytes >= s.room {
 		s.send()
 	}
 	s.page.Pairs, s.bytes = append(s.page.Pairs, &Pair{Key: key, Value: value}), s.bytes+len(key)+len(value)
@@ -121,7 +122,9 @@ func (s *sending) send() {
 		s.err = errNotNeeded
 		return
 	}
+	began := h.rt.Elapsed()
 	s.err = h.sendPage(s.ctx, s.to, page)
+	s.room = int(min(max(float64(s.bytes)*pageTime.Seconds()/max(h.rt.Elapsed()-began, time.Millisecond).Seconds(), shortestPageBytes), pageBytes))
 	// One broken connection should not undo the pages before. The follower keeps those for two timeouts.
 	if s.err != nil && page.Number > 0 && task.Sleep(s.ctx, h.rt, resendPause) && h.needsSnapshot(s.to, page) {
 		s.err = h.sendPage(s.ctx, s.to, page)
@@ -145,9 +148,9 @@ func (h *Host) needsSnapshot(to uint64, page *Page) (needs bool) {
 }
 
 // readPairs returns a page's worth, and the key to go on from if there is more.
-func readPairs(r kv.Reader, from []byte) (pairs []*Pair, size int, next []byte) {
+func readPairs(r kv.Reader, from []byte, room int) (pairs []*Pair, size int, next []byte) {
 	r.Scan(from, []byte{afterMachineKeys}, func(key, value []byte) bool {
-		if size >= pageBytes {
+		if size >= room {
 			next = bytes.Clone(key)
 			return false
 		}

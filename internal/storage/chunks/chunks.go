@@ -97,7 +97,8 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 		rt: rt, meta: metadata, session: session, stores: stores, logger: logger,
 		picker: picker, stagingPicker: picker.ForStaging(), coder: slab.NewErasureCoder(), rebuilds: flow.NewSemaphore(rt, rebuildsAtOnce),
 		longBlocks: flow.NewSemaphore(rt, longBlocksAtOnce), buffers: &rpc.BufferPool{}, laggards: newLaggards(),
-		up: health.NewLink(rt, health.LinkConfig{FirstScout: allCopiesSilent}), down: health.NewLink(rt, health.LinkConfig{}),
+		up:     health.NewLink(rt, health.LinkConfig{Silence: retryTimeout, FirstScout: allCopiesSilent}),
+		down:   health.NewLink(rt, health.LinkConfig{Silence: retryTimeout}),
 		places: places, suspected: suspected, refreshed: refreshed, searched: searched, gone: gone, primers: primers, requestsAtOnce: requestsAtOnce,
 	}
 }
@@ -105,8 +106,8 @@ func NewClient(rt task.Runtime, metadata *meta.Client, session *lease.Session, s
 // ForBulk returns a Client for work that moves many bytes and can wait. It is slower to go around a store.
 func (c *Client) ForBulk() *Client {
 	bulk := *c
-	bulk.up = health.NewLink(c.rt, health.LinkConfig{Patient: true, FirstScout: allCopiesSilent})
-	bulk.down = health.NewLink(c.rt, health.LinkConfig{Patient: true})
+	bulk.up = health.NewLink(c.rt, health.LinkConfig{Patient: true, Silence: retryTimeout, FirstScout: allCopiesSilent})
+	bulk.down = health.NewLink(c.rt, health.LinkConfig{Patient: true, Silence: retryTimeout})
 	bulk.requestsAtOnce = bulkRequestsAtOnce
 	return &bulk
 }

@@ -158,6 +158,6 @@ func TestReadsThatGetNoAnswerHoldUpNoOthersAndEnd(t *testing.T) {
 			c.Must(c.get(ctx, c.Gateway, "default/sound"))
 			c.Check(c.Runtime.Elapsed()-began < 2*time.Second, "the other read took %v", c.Runtime.Elapsed()-began-time.Second)
 		})
-		c.Check(c.Runtime.Elapsed()-began < 70*time.Second, "the last read failed only after %v", c.Runtime.Elapsed()-began)
+		c.Check(c.Runtime.Elapsed()-began < 65*time.Second, "the last read failed only after %v", c.Runtime.Elapsed()-began)
 	})
 }

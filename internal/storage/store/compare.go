@@ -12,7 +12,7 @@ import (
 // It returns nil only if the source has every frame. The copy here may lack some.
 func (s *Server) compare(ctx context.Context, id slab.ID, shape slab.Shape, source *Source, pace pacing) error {
 	alone := sources{slabID: id.Salt(), all: []*Source{source}}
-	return frameReader{s.rt, s.peers}.walk(ctx, id.Slab, shape, func(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
+	return s.frames.walk(ctx, id.Slab, shape, func(ctx context.Context, block slab.Span, read readFrom) ([]byte, error) {
 		frames, err := alone.gather(ctx, block, read)
 		for at := int64(0); at < int64(len(frames)); at += slab.FrameLength(frames[at:]) {
 			if ours, err := s.soundFrameAt(ctx, id, block.Offset+at); err != nil {

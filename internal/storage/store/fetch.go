@@ -36,7 +36,7 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 		return false, err
 	}
 	if request.SurveyOnly {
-		return false, frameReader{s.rt, s.peers}.walkData(ctx, s.coder, id, shape, request, pace)
+		return false, s.frames.walkData(ctx, s.coder, id, shape, request, pace)
 	}
 	if request.CompareOnly {
 		return false, s.compare(ctx, id, shape, request.Sources[0], pace)
@@ -46,7 +46,7 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 		return false, s.engine.Seal(ctx, id, shape)
 	}
 	// Starting at any source spreads a lost store's repairs over all the survivors.
-	from := sources{reader: frameReader{s.rt, s.peers}, slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
+	from := sources{reader: s.frames, slabID: id.Slab, all: request.Sources, current: int(s.rt.Random() % uint64(len(request.Sources)))}
 	gather, unconfirmed := from.gather, &from.unconfirmed
 	if request.Code.Striped() {
 		rebuilder, err := newRebuilder(s.rt, s.coder, id, request)
@@ -64,7 +64,7 @@ func (s *Server) fetch(ctx context.Context, request *FetchRequest, pace pacing) 
 	}
 	err = s.engine.Assemble(ctx, id, shape, func(block slab.Span) ([]byte, error) {
 		began := s.rt.Elapsed()
-		frames, err := frameReader{s.rt, s.peers}.supply(ctx, id.Slab, block, gather)
+		frames, err := s.frames.supply(ctx, id.Slab, block, gather)
 		if err == nil && !s.HardDisk { // A hard disk's pace leaves it as much.
 			err = s.sleep(ctx, s.traffic.restAfter(began, s.rt.Elapsed(), request))
 		}

@@ -16,7 +16,7 @@ func (c Client) Survey(ctx context.Context, rt task.Runtime, request *FetchReque
 	if err != nil {
 		return 0, false, err
 	}
-	reader := frameReader{rt, c}
+	reader := newFrameReader(rt, c)
 	for _, source := range request.Sources {
 		alone := sources{slabID: slab.ID{Slab: id.Slab, Copy: source.Copy}.Salt(), all: []*Source{source}}
 		if reader.walk(ctx, id.Slab, shape, alone.gather, unpaced) == nil {
@@ -45,7 +45,7 @@ func (c Client) Readable(ctx context.Context, rt task.Runtime, coder *slab.Erasu
 	}
 	return !slices.ContainsFunc(cuts, func(cut slab.Cut) bool {
 		shape, err := slab.NewShape(cut.End(), []slab.Span{{Length: cut.Offset}})
-		return err != nil || frameReader{rt, c}.walkFragment(ctx, coder, id, cut.Fragment, shape, request, unpaced) != nil
+		return err != nil || newFrameReader(rt, c).walkFragment(ctx, coder, id, cut.Fragment, shape, request, unpaced) != nil
 	})
 }
 
