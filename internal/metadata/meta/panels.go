@@ -126,6 +126,14 @@ func (s *Server) movePanel(ctx context.Context, group uint32, known *roster.Rost
 	}
 }
 
+// tryOut does not count a store that answers and saves nothing, as one on a read-only disk does. A plan may be from before that.
+func (s *Server) tryOut(ctx context.Context, store *commit.Contact, points []*timeline.Point) []witness.Verdict {
+	if seen, err := s.panels.SeenBy(ctx, store.Name, roster.RootGroup); err != nil || seen.Unsaved {
+		return slices.Repeat([]witness.Verdict{witness.Abstains}, len(points))
+	}
+	return s.panels.Compare(ctx, store, points)
+}
+
 func (s *Server) differsFromPlan(panel *timeline.Panel, plan []string) bool {
 	return plan != nil && !slices.Equal(plan, panel.Members) && s.client.InTouch()
 }
