@@ -12,6 +12,7 @@ const (
 	stampTaken   = "check: a witness took a stamp for its entry"
 	stampRefused = "check: a witness refused a stamp without its entry"
 	gapBridged   = "check: a witness followed earlier stamps"
+	readCarried  = "check: a call with entries asked about a read's group"
 )
 
 // tailEntryID names an entry of some group's log.
@@ -55,7 +56,9 @@ func idOfEntry(u *timeline.Update, at int) tailEntryID {
 }
 
 func (m *machine) checkTails(request *timeline.Updates, seen *timeline.Points) {
-	seen.Expand(request.Updates)
+	if seen.Expand(request.Updates); len(request.Asked) > 0 {
+		m.cluster.record.exercised[readCarried]++
+	}
 	for _, u := range request.Updates {
 		kept, exercised := seen.Keeps(u), m.cluster.record.exercised
 		if kept && len(u.EarlierStamps) > 0 {

@@ -195,7 +195,9 @@ func TestHardDisks(t *testing.T) {
 }
 
 func TestOnTheGrid(t *testing.T) {
-	runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunOnTheGrid)
+	if ran, exercised := runSeeds(t, cmp.Or(*seedCount, (seedsToRun()+9)/10), RunOnTheGrid); ran >= 20 && exercised[readCarried] == 0 {
+		t.Errorf("never exercised: %s", readCarried)
+	}
 }
 
 func TestZones(t *testing.T) {

@@ -71,3 +71,6 @@ const KeptText = Hardening
 
 // EntriesOnce has a leader send a witness only the stamps of the entries that it has sent before.
 const EntriesOnce = Hardening
+
+// CarriedReads lets a leader's call with entries also ask a witness what it has of other groups.
+const CarriedReads = EntriesOnce

@@ -89,14 +89,14 @@ func (p *Point) IsEntryOf(other *Point) bool {
 		p.Founding == other.Founding && p.Recoveries == other.Recoveries && p.Floor == other.Floor
 }
 
-// Groups returns those that the updates and the seals name.
+// Groups returns those that the updates and the seals name, and those that are asked about.
 func (u *Updates) Groups() []uint32 {
-	groups := make([]uint32, 0, len(u.Updates)+len(u.Seals))
+	groups := make([]uint32, 0, len(u.Updates)+len(u.Seals)+len(u.Asked))
 	for _, update := range u.Updates {
 		groups = append(groups, update.GetLatest().GetGroup())
 	}
 	for _, seal := range u.Seals {
 		groups = append(groups, seal.GetGroup())
 	}
-	return groups
+	return append(groups, u.Asked...)
 }

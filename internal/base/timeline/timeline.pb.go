@@ -731,7 +731,9 @@ type Updates struct {
 	// A client waits, so the store saves them in the quickest way, and answers only about their groups.
 	Urgent bool `protobuf:"varint,60,opt,name=urgent,proto3" json:"urgent,omitempty"`
 	// With urgent: the answer may have as_told. It needs protocol.BriefWitnesses.
-	Brief         bool `protobuf:"varint,1240,opt,name=brief,proto3" json:"brief,omitempty"`
+	Brief bool `protobuf:"varint,1240,opt,name=brief,proto3" json:"brief,omitempty"`
+	// With urgent: further groups that the answer is to speak of, for a leader's readers. It needs protocol.CarriedReads.
+	Asked         []uint32 `protobuf:"varint,210,rep,packed,name=asked,proto3" json:"asked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -792,6 +794,13 @@ func (x *Updates) GetBrief() bool {
 		return x.Brief
 	}
 	return false
+}
+
+func (x *Updates) GetAsked() []uint32 {
+	if x != nil {
+		return x.Asked
+	}
+	return nil
 }
 
 type Update struct {
@@ -960,12 +969,13 @@ const file_internal_base_timeline_timeline_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x1f\n" +
 	"\vfirst_index\x18\x02 \x01(\x04R\n" +
 	"firstIndex\x12\x12\n" +
-	"\x04term\x18\x03 \x01(\x04R\x04term\"\x98\x01\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\"\xaf\x01\n" +
 	"\aUpdates\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.quarry.timeline.UpdateR\aupdates\x12+\n" +
 	"\x05seals\x18\x02 \x03(\v2\x15.quarry.timeline.SealR\x05seals\x12\x16\n" +
 	"\x06urgent\x18< \x01(\bR\x06urgent\x12\x15\n" +
-	"\x05brief\x18\xd8\t \x01(\bR\x05brief\"\xf2\x02\n" +
+	"\x05brief\x18\xd8\t \x01(\bR\x05brief\x12\x15\n" +
+	"\x05asked\x18\xd2\x01 \x03(\rR\x05asked\"\xf2\x02\n" +
 	"\x06Update\x12.\n" +
 	"\x06latest\x18\x01 \x01(\v2\x16.quarry.timeline.PointR\x06latest\x120\n" +
 	"\achecked\x18\x02 \x01(\v2\x16.quarry.timeline.PointR\achecked\x12#\n" +

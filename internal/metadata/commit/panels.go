@@ -23,7 +23,7 @@ type Config struct {
 	Find func(store string) (string, error)
 	// IsHardDisk tells the stores that are asked last. It must not block.
 	IsHardDisk func(store string) bool
-	// SendsOnce reports whether the cluster has reached protocol.EntriesOnce. It must not block.
+	// SendsOnce reports whether the cluster has reached protocol.EntriesOnce, and so CarriedReads. It must not block.
 	SendsOnce func() bool
 	// Key is known to the meta nodes alone.
 	Key []byte
@@ -61,8 +61,8 @@ func Open(lifetime context.Context, config Config, host raftgroup.Config) (*Pane
 	host.AskPanel, host.Seal, host.Panels = s.AskPanel, s.sealStore, s.newLink()
 	host.Logged, host.Witnessed = s.Changes.addEarly, s.Changes.latestPassed
 	host.Flushed = func() {
+		s.flushReads()
 		s.Changes.flush()
-		s.Reads.flush()
 	}
 	var err error
 	s.host, err = raftgroup.Open(host)

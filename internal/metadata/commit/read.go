@@ -126,17 +126,25 @@ func (s *Panels) Compare(ctx context.Context, w *Contact, questions []*timeline.
 			}
 		case q.Term == 0:
 			verdicts[i] = witness.Agrees
-		case s.host.Covers(own, tail):
+		case s.coversForReader(q, own, tail):
 			verdicts[i] = witness.Agrees
-			if own.Term >= q.Term {
-				raise(&s.reported[q.Group], max(own.Index, tail.GetLastIndex()))
-			}
 		}
 	}
 	if slices.Contains(verdicts, witness.Objects) {
 		_ = s.Inform(ctx, w, UpdatesOf(s.host.LatestPoints())) // It stops the groups, unless this node has merely been replaced.
 	}
 	return verdicts
+}
+
+// coversForReader takes a store's point, which this node's replica holds, and its tail. It notes what readers must then wait for.
+func (s *Panels) coversForReader(question, own *timeline.Point, tail *timeline.Tail) bool {
+	if !s.host.Covers(own, tail) {
+		return false
+	}
+	if own.Term >= question.Term {
+		raise(&s.reported[question.Group], max(own.Index, tail.GetLastIndex()))
+	}
+	return true
 }
 
 func raise(number *atomic.Uint64, to uint64) {

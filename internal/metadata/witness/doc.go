@@ -25,7 +25,8 @@
 // Each query asks a majority while it asks the followers, because replicas that resume from a memory snapshot hold no
 // election. For the same reason it waits until the leader has applied what they report, if that was in its log when
 // the query came. It also waits until the panel has the changes that it sees. So does garbage collection. A lookup of
-// a file with one name waits for neither, if all that is in flight is appends to other files.
+// a file with one name waits for neither, if all that is in flight is appends to other files. Queries that leave
+// with a round of changes are confirmed by the answers to that round's calls.
 //
 // # A new leader has all that was witnessed
 //
