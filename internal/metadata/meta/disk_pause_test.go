@@ -8,13 +8,11 @@ import (
 
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // All these appends would fit one batch.
 func TestAHundredAppendsASecondOutwaitAPauseOfAllDisks(t *testing.T) {
-	knownbug.Open(t, "light-load-is-refused-for-a-pause-of-the-disks")
 	const pause, appends = 5 * time.Second, 500
 	rig.Play(t, oneShard, func(c *rig.Cluster) {
 		c.Must(c.Append("default/first", []byte{1}))
