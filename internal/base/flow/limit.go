@@ -86,6 +86,9 @@ type account struct {
 	waiters []*waiter
 	// writes counts those that it has in the Limit's Shedder, if there is one.
 	writes int
+	// asked counts those that it has lately offered there, and greedy says that they are more than its share (shares.go).
+	asked  int
+	greedy bool
 }
 
 // NewLimit returns a Limit of which nothing is held.
@@ -283,8 +286,8 @@ func (l *Limit) account(key Key) *account {
 }
 
 func (l *Limit) forgetIfIdle(a *account) {
-	if a.key != NoKey && a.held == 0 && len(a.waiters) == 0 && a.writes == 0 {
+	if a.key != NoKey && a.held == 0 && len(a.waiters) == 0 && a.writes == 0 && a.asked == 0 {
 		delete(l.accounts, a.key)
-		l.spare = a
+		l.spare, a.greedy = a, false
 	}
 }

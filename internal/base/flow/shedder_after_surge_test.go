@@ -5,8 +5,6 @@ import (
 	"slices"
 	"testing"
 	"time"
-
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // sendOverBusyLinks is an open loop in which the round trip grows with the traffic, and is twice as long at doubledAt
@@ -38,7 +36,6 @@ func (c *cell) sendOverBusyLinks(doubledAt int, rates []int) {
 }
 
 func TestARateThatWasServedIsServedAgainAfterASurge(t *testing.T) {
-	knownbug.Open(t, "shedding-outlives-its-surge")
 	const rate, lull = 72_000, 16_000
 	climb := []int{lull, lull, 24_000, 32_000, 40_000, 48_000, 56_000, 64_000}
 	before := slices.Concat(climb, steady(rate, 5), steady(lull, 12))

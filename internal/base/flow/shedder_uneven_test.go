@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/flow"
-	"fernhill.example/quarry/test/knownbug"
 )
 
 // hiccup makes the other nodes slower by so much, for a moment that begins now.
@@ -78,7 +77,6 @@ func TestAQueueThatWasLearntAsUsualIsShed(t *testing.T) {
 }
 
 func TestAShortQueueIsShedThoughItsClientsFallBehind(t *testing.T) {
-	knownbug.Open(t, "saturated-gateway-sheds-no-surge")
 	runCell(t, func(c *cell) {
 		c.writeCost = 20 * time.Microsecond
 		c.sendOver(2048, slices.Concat(steady(40_000, 5), steady(80_000, 20)))

@@ -11,28 +11,12 @@ import (
 	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/gateway/files"
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
+// The shipper has few requests under way, and the steady key many. Once the flood's first queue has gone, those are most of all.
 func TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot(t *testing.T) {
 	t.Parallel()
-	floodWithRecords(t, func(c *rig.Cluster, start, during *stretch, shedUnread int) {
-		c.Check(start.refused < start.made/20, "as the flood began: %+v", start)
-		c.Check(during.refused == 0 && shedUnread > 0, "%d floods were shed unread, and of the steady appends %+v", shedUnread, during)
-	})
-}
-
-// Once the flood's first queue has gone, the steady key's own backlog is most of what is under way for a moment.
-func TestTheStartOfAFloodOfRecordsRefusesNoSteadyKey(t *testing.T) {
-	knownbug.Open(t, "ingest-flood-slows-other-keys")
-	floodWithRecords(t, func(c *rig.Cluster, start, _ *stretch, _ int) {
-		c.Check(start.refused == 0, "as the flood began: %+v", start)
-	})
-}
-
-// floodWithRecords has a shipper with few requests under way, and a steady key with many.
-func floodWithRecords(t *testing.T, check func(c *rig.Cluster, start, during *stretch, shedUnread int)) {
 	const shippers = 100
 	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
 		records, shipper := make([]byte, 128<<10), asNewKey(c)
@@ -61,6 +45,7 @@ func floodWithRecords(t *testing.T, check func(c *rig.Cluster, start, during *st
 			flooding = false
 		})
 		settle(c, before, start, during)
-		check(c, start, during, shedUnread)
+		c.Check(start.refused == 0, "as the flood began: %+v", start)
+		c.Check(during.refused == 0 && shedUnread > 0, "%d floods were shed unread, and of the steady appends %+v", shedUnread, during)
 	})
 }
