@@ -108,6 +108,9 @@ func (r *receiver) stream(ctx context.Context, request *Request, from io.Reader,
 
 	for total := int64(0); ; turn++ {
 		slabWriter := &slabWriters[turn%len(slabWriters)]
+		if r.chunks.WritesWait() { // Further chunks would only queue, and each body would stand still for longer between its turns.
+			failed = collectAll()
+		}
 		if err := cmp.Or(failed, slabWriter.collect(b), request.sender.Check(ctx)); err != nil {
 			return err
 		}
