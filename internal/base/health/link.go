@@ -124,7 +124,7 @@ func (l *Link) Carry(peer string, bytes int, call func() error) (err error) {
 	took := l.advance() - began
 	l.callsTo.add(peer, -1)
 	if l.calls, l.bytesOnWay = l.calls-1, l.bytesOnWay-bytes; err != nil {
-		if l.bytes > 0 && l.isFull() && l.heardAt > beganAt { // Or only quick calls would count, and each hedge would bring on more.
+		if l.bytes > 0 && l.isCrowded() && l.heardAt > beganAt { // Or only quick calls would count, and each hedge would bring on more.
 			l.seconds += min(took.Seconds(), hedgeShares*float64(bytes)/l.speed())
 		}
 		return err
@@ -189,11 +189,11 @@ func (l *Link) Wait(ctx context.Context, ready <-chan struct{}, timeout time.Dur
 	return true
 }
 
-// timeBesideLongCalls is how long a short call needs of a link that is full.
+// timeBesideLongCalls is how long a short call needs of a link that is crowded.
 func (l *Link) timeBesideLongCalls(bytes int) time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if !l.isFull() {
+	if !l.isCrowded() {
 		return 0
 	}
 	return flow.Cost(int64(bytes*l.calls), l.speed())

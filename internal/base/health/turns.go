@@ -126,6 +126,13 @@ func (l *Link) IsFull() bool {
 	return l.isFull()
 }
 
+// IsCrowded reports whether long calls mostly wait for each other, whether or not any waits for its turn.
+func (l *Link) IsCrowded() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.isCrowded()
+}
+
 // Busiest returns the peers that have the most turns and long calls.
 func (l *Link) Busiest() (peers []string) {
 	l.mu.Lock()
@@ -145,6 +152,10 @@ func (l *Link) Busiest() (peers []string) {
 // The following need the link's lock.
 
 func (l *Link) isFull() bool { return len(l.turns.waiting) > 0 }
+
+func (l *Link) isCrowded() bool {
+	return l.isFull() || l.bytes > 0 && l.calls > leastTurns && flow.Cost(int64(l.bytesOnWay), l.speed()) > longestUsualWait
+}
 
 // grant lets all transfers go that can.
 func (l *Link) grant() {

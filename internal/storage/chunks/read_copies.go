@@ -28,7 +28,7 @@ func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Pa
 	if parts[0].Chunk.Staged {
 		first = int(c.rt.Random() % uint64(len(copies)))
 	}
-	if places.onLink != nil && c.down.IsFull() {
+	if places.onLink != nil && c.down.IsCrowded() {
 		first = c.leastBusy(copies, first)
 	}
 	copies = c.byPreference(copies, first)
@@ -69,7 +69,7 @@ func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Pa
 	return missing, cmp.Or(err, context.Cause(ctx))
 }
 
-// leastBusy returns the copy to ask while reads wait for their turns. That is the usual one, which is
+// leastBusy returns the copy to ask while reads wait for each other. That is the usual one, which is
 // cached, unless another's store has under half as many calls to answer.
 func (c *Client) leastBusy(copies []*catalog.Copy, usual int) int {
 	chosen, fewest := usual, (c.down.CallsTo(copies[usual].Store)+1)/2
