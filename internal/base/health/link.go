@@ -46,6 +46,8 @@ type Link struct {
 	// A call last succeeded at heardAt. arrived is what had arrived in about the arrivalMemory before that.
 	heardAt time.Duration
 	arrived float64
+	// heardFrom has that time for each peer.
+	heardFrom map[string]time.Duration
 	// While no call succeeds, the next may be hedged at nextScout, which is scoutPause after the last.
 	nextScout, scoutPause time.Duration
 	turns                 turns
@@ -66,7 +68,7 @@ type LinkConfig struct {
 func NewLink(rt task.Runtime, config LinkConfig) *Link {
 	return &Link{
 		rt: rt, config: config, median: task.NewQuantile(2, time.Millisecond),
-		callsTo: tally{}, turns: turns{byPeer: tally{}, byKey: tally{}},
+		callsTo: tally{}, heardFrom: map[string]time.Duration{}, turns: turns{byPeer: tally{}, byKey: tally{}},
 	}
 }
 
@@ -129,6 +131,7 @@ func (l *Link) Carry(peer string, bytes int, call func() error) (err error) {
 		}
 		return err
 	}
+	l.heardFrom[peer] = l.sharedAt
 	left := l.leftAt(l.sharedAt)
 	l.arrived, l.heardAt, l.nextScout, l.scoutPause = left*l.arrived+float64(bytes), l.sharedAt, 0, 0
 	if bytes >= LongCallBytes {
@@ -144,6 +147,14 @@ func (l *Link) CallsTo(peer string) int {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	return l.callsTo[peer]
+}
+
+// HasHeard reports whether a long call to a peer has succeeded within some time.
+func (l *Link) HasHeard(peer string, within time.Duration) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	at, known := l.heardFrom[peer]
+	return known && l.rt.Elapsed()-at <= within
 }
 
 // SliceBytes is how much of a transfer one call should move. Only an answer shows progress, so on a slow link that is little.

@@ -128,7 +128,7 @@ func (r *Reader) start() error {
 // WriteTo writes the whole range, or fails.
 func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 	for len(r.windows) > 0 {
-		next, began := r.windows[0], r.fetcher.rt.Elapsed()
+		next := r.windows[0]
 		data, err := next.Result()
 		if err == nil {
 			err = r.fillFromCopy(data, r.Range.From+written)
@@ -141,11 +141,12 @@ func (r *Reader) WriteTo(w io.Writer) (written int64, err error) {
 			return written, err
 		}
 		sender.NoteReading(r.ctx) // A copy or a checksum is a write that reads.
+		began := r.fetcher.rt.Elapsed()
 		count, err := r.writeUnpinning(w, data)
 		if written += int64(count); err != nil {
 			return written, err
 		}
-		r.slow = r.fetcher.rt.Elapsed()-began > slowClient // On a full link too, where reading ahead would only lengthen the others' waits.
+		r.slow = r.fetcher.rt.Elapsed()-began > slowClient
 		r.release(next)
 		if err := r.fetchAhead(); err != nil {
 			return written, err

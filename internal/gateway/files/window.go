@@ -19,9 +19,10 @@ type window struct {
 }
 
 // reserve finds memory for the next window, and returns its length or zero.
+// On a full link, reading ahead would only make every reader wait longer for its next bytes.
 func (r *Reader) reserve() int64 {
 	switch {
-	case r.Range.To-r.offset > ownWindowBytes && !r.slow && r.borrowed.TryGrow(windowBytes):
+	case r.Range.To-r.offset > ownWindowBytes && !r.slow && !r.fetcher.chunks.ReadsWait() && r.borrowed.TryGrow(windowBytes):
 		return windowBytes
 	case !r.ownInUse:
 		r.ownInUse = true

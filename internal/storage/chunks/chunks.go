@@ -115,6 +115,9 @@ func (c *Client) ForBulk() *Client {
 // WritesWait reports whether long writes wait for their turns, as the way to the stores is full.
 func (c *Client) WritesWait() bool { return c.up.IsFull() }
 
+// ReadsWait is WritesWait for the way back.
+func (c *Client) ReadsWait() bool { return c.down.IsFull() }
+
 // turnOn returns a transfer's turn on a link, which the access keys share.
 func turnOn(ctx context.Context, link *health.Link, bytes int, stores ...string) *health.Turn {
 	return link.Turn(keyring.From(ctx).FlowKey(), bytes, stores...)

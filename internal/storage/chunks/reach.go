@@ -19,7 +19,8 @@ import (
 const (
 	// reachTime is how long the stores have to answer before other gateways are asked, and how long those have.
 	// Both fit into the second that haproxy gives a check.
-	reachTime = 400 * time.Millisecond
+	reachTime   = 400 * time.Millisecond
+	heardLately = time.Second
 	// askedGateways bounds the cost of that in a large cluster.
 	askedGateways = 3
 )
@@ -40,7 +41,8 @@ func (c *Client) pingStores(ctx context.Context, stores []*roster.Node) *reach {
 	r, needed := &reach{enough: make(chan struct{})}, entry.Code(0).Width()
 	var writable atomic.Int32
 	ping := func(store *roster.Node) {
-		if !c.stores.Ping(ctx, store.Target()) {
+		// On a full link a ping would be slow, and clients leave a gateway that is slow to say that it is ready.
+		if !c.up.HasHeard(store.Name, heardLately) && !c.down.HasHeard(store.Name, heardLately) && !c.stores.Ping(ctx, store.Target()) {
 			return
 		}
 		if r.answered.Store(true); store.TakesCopies() && int(writable.Add(1)) == needed {
