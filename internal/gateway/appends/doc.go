@@ -19,10 +19,10 @@
 //   - The shards of a busy cell have one leader, which has two rounds under way, besides those that a slow network
 //     holds. All that comes meanwhile, from all gateways, is the next round: one entry for each shard, in one write to
 //     each log.
-//   - Several busy gateways start their batches on a common grid of the clock, so that their commits meet in one
+//   - Several busy gateways start their batches on a common grid of a leader's clock, so that their commits meet in one
 //     round, and one check of the time serves them. While reads are many, their confirmations leave with that round
-//     too, and so do repacks. A lone gateway's rounds are shared from 10,000 appends a second on. No answer depends
-//     on the grid.
+//     too, and so do repacks. A lone gateway's rounds are shared from 10,000 appends a second on. No answer depends on
+//     the grid.
 //
 // # Primers
 //

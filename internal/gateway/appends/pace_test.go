@@ -64,7 +64,7 @@ func TestWritersThatWaitForTheirAnswersAreNotPaced(t *testing.T) {
 func TestGatewaysWithUnlikeLoadsLeaveOnCommonBeats(t *testing.T) {
 	if err := sim.NewWorld(1).Run(func(rt *sim.Process) {
 		for requests := 1; requests <= 256; requests *= 4 {
-			p := &pacer{rt: rt, gateways: func() int { return 4 }, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
+			p := &pacer{rt: rt, gateways: func() int { return 4 }, gridTime: rt.Now, writeTime: task.NewQuantile(2, moderatePace), at: paceAt}
 			for batch := range 400 {
 				pace := p.pace(requests)
 				grid := time.Duration(p.grid.Load())

@@ -70,6 +70,7 @@ type Client struct {
 
 	// notices is the number of the last one.
 	notices atomic.Uint64
+	grid    gridClock
 
 	// vetting is nil unless VetMetaNodes was called.
 	vetting *vetting

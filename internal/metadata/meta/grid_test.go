@@ -12,6 +12,7 @@ import (
 	"fernhill.example/quarry/internal/base/timeline"
 	"fernhill.example/quarry/internal/gateway/files"
 	"fernhill.example/quarry/internal/metadata/catalog"
+	"fernhill.example/quarry/internal/metadata/meta"
 	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/internal/storage/store"
 	"fernhill.example/quarry/test/rig"
@@ -93,5 +94,32 @@ func TestOnTheGridALeaderThatWasReplacedConfirmsNoRead(t *testing.T) {
 		l.appends, l.looks = 0, 0
 		l.run(2 * time.Second)
 		c.Check(l.appends > 1000 && l.looks > 500, "only %d appends and %d looks were answered", l.appends, l.looks)
+	})
+}
+
+func TestGatewaysWhoseClocksDifferShareARound(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, threeShards, func(c *rig.Cluster) {
+		const beat, gatewayCount = 5 * time.Millisecond, 4
+		leader, gateways := gather(c), []*node.Gateway{c.Gateway}
+		for i := range time.Duration(gatewayCount - 1) {
+			name := fmt.Sprint("gateway-", int(i)+2)
+			c.AddGateway(name)
+			c.Processes[name].SetSkew(4*beat + (i+1)*beat/gatewayCount)
+			gateways = append(gateways, c.OtherGateway(name))
+		}
+		haveEvenDisks(c)
+		c.SetRoundTrips(beat, beat+beat/50)
+		for _, skew := range []time.Duration{0, 7 * time.Millisecond} { // The leader's clock is set, too.
+			c.Processes[leader].SetSkew(skew)
+			entries, from := map[uint64]bool{}, c.Runtime.Elapsed()+2*time.Second
+			c.Overhear = func(_ string, request, response rpc.Message) {
+				if r, ok := request.(*meta.ProposeRequest); ok && r.Group == 1 && r.Notice != 0 && c.Runtime.Elapsed() > from {
+					entries[response.(*meta.Response).Committed.GetIndex()] = true
+				}
+			}
+			appendSteadily(c, gateways, 6000, 2*time.Second+60*beat)
+			c.Check(len(entries) > 50 && len(entries) < 70, "60 beats took %d entries in one shard", len(entries))
+		}
 	})
 }

@@ -111,6 +111,8 @@ type Response struct {
 	Receipt *roster.Receipt `protobuf:"bytes,20,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// To a ProposeAllRequest: one for each proposal.
 	Each []*Response `protobuf:"bytes,9,rep,name=each,proto3" json:"each,omitempty"`
+	// To a ProposeAllRequest: the node's own clock when that came. It only places the gateways' grid.
+	CameUnixNanos int64 `protobuf:"varint,200,opt,name=came_unix_nanos,json=cameUnixNanos,proto3" json:"came_unix_nanos,omitempty"`
 	// TOO_LATE or SUPERSEDED, if a command to the root group or an AcceptLossRequest was refused for that.
 	// BUSY, if the command is to wait for another. UNAUDITED, if it lacks its line in the audit trail.
 	Lateness catalog.Outcome `protobuf:"varint,70,opt,name=lateness,proto3,enum=quarry.catalog.Outcome" json:"lateness,omitempty"`
@@ -248,6 +250,13 @@ func (x *Response) GetEach() []*Response {
 		return x.Each
 	}
 	return nil
+}
+
+func (x *Response) GetCameUnixNanos() int64 {
+	if x != nil {
+		return x.CameUnixNanos
+	}
+	return 0
 }
 
 func (x *Response) GetLateness() catalog.Outcome {
@@ -2117,7 +2126,7 @@ var File_internal_metadata_meta_meta_proto protoreflect.FileDescriptor
 
 const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\n" +
-	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a'internal/metadata/catalog/records.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xba\x06\n" +
+	"!internal/metadata/meta/meta.proto\x12\vquarry.meta\x1a(internal/metadata/catalog/commands.proto\x1a'internal/metadata/catalog/queries.proto\x1a'internal/metadata/catalog/records.proto\x1a+internal/metadata/raftgroup/raftgroup.proto\x1a%internal/metadata/roster/roster.proto\x1a%internal/base/timeline/timeline.proto\"\xe3\x06\n" +
 	"\bResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\x0e2\x13.quarry.meta.StatusR\x06status\x12\x16\n" +
 	"\x06leader\x18\x02 \x01(\x04R\x06leader\x12 \n" +
@@ -2132,7 +2141,8 @@ const file_internal_metadata_meta_meta_proto_rawDesc = "" +
 	"\x0eroster_version\x18x \x01(\x04R\rrosterVersion\x120\n" +
 	"\x14replaces_lost_roster\x18y \x01(\bR\x12replacesLostRoster\x120\n" +
 	"\areceipt\x18\x14 \x01(\v2\x16.quarry.roster.ReceiptR\areceipt\x12)\n" +
-	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x123\n" +
+	"\x04each\x18\t \x03(\v2\x15.quarry.meta.ResponseR\x04each\x12'\n" +
+	"\x0fcame_unix_nanos\x18\xc8\x01 \x01(\x03R\rcameUnixNanos\x123\n" +
 	"\blateness\x18F \x01(\x0e2\x17.quarry.catalog.OutcomeR\blateness\x12\x15\n" +
 	"\x05unmet\x18\xd6\b \x01(\bR\x05unmet\x124\n" +
 	"\tcommitted\x18Z \x01(\v2\x16.quarry.timeline.PointR\tcommitted\x12,\n" +

@@ -37,6 +37,7 @@ func (m *Response) CloneVT() *Response {
 	r.UnchangedNodes = m.UnchangedNodes
 	r.RosterVersion = m.RosterVersion
 	r.ReplacesLostRoster = m.ReplacesLostRoster
+	r.CameUnixNanos = m.CameUnixNanos
 	r.Lateness = m.Lateness
 	r.Unmet = m.Unmet
 	r.Usage = m.Usage.CloneVT()
@@ -936,6 +937,9 @@ func (this *Response) EqualVT(that *Response) bool {
 		return false
 	}
 	if this.LacksPanel != that.LacksPanel {
+		return false
+	}
+	if this.CameUnixNanos != that.CameUnixNanos {
 		return false
 	}
 	if !this.Usage.EqualVT(that.Usage) {
@@ -1999,6 +2003,13 @@ func (m *Response) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3a
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.CameUnixNanos != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CameUnixNanos))
+		i--
+		dAtA[i] = 0xc
+		i--
+		dAtA[i] = 0xc0
 	}
 	if m.LacksPanel {
 		i--
@@ -4184,6 +4195,9 @@ func (m *Response) SizeVT() (n int) {
 	if m.LacksPanel {
 		n += 3
 	}
+	if m.CameUnixNanos != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CameUnixNanos))
+	}
 	if m.Usage != nil {
 		l = m.Usage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5456,6 +5470,25 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LacksPanel = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameUnixNanos", wireType)
+			}
+			m.CameUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CameUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 940:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
@@ -10118,6 +10151,25 @@ func (m *Response) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.LacksPanel = bool(v != 0)
+		case 200:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CameUnixNanos", wireType)
+			}
+			m.CameUnixNanos = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CameUnixNanos |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 940:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Usage", wireType)
