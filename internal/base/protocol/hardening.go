@@ -74,5 +74,6 @@ const EntriesOnce = Hardening
 
 // CarriedReads lets a leader's call with entries also ask a witness what it has of other groups.
 const CarriedReads = EntriesOnce
+
 // GridClock has a leader tell its clock with the answer to a round, so that gateways whose own clocks differ still meet on one grid.
 const GridClock = Hardening
