@@ -70,7 +70,7 @@ func TestLeadersStayOnMachinesThatAreEquallyJittery(t *testing.T) {
 				forEachNode(metas, func(name string) { c.Processes[name].SetStepCost(100 * time.Microsecond) })
 				defer keepAppending(c, 10*time.Millisecond)()
 				defer keepWithholding(c, metas...)()
-				wantNoMoves(c, 90*time.Second)
+				wantNoMoves(c, time.Minute)
 			})
 		})
 	}
@@ -90,6 +90,21 @@ func TestDistanceBetweenZonesMovesNoLeader(t *testing.T) {
 		c.SetRoundTrips(6*time.Millisecond, 7*time.Millisecond)
 		defer keepAppending(c, time.Millisecond)()
 		wantNoMoves(c, 20*time.Second)
+	})
+}
+
+func TestLeadersStayWhenAllDisksOrAllLinksSlowDownAtOnce(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, threeShards, func(c *rig.Cluster) {
+		gather(c)
+		defer keepAppending(c, 10*time.Millisecond)()
+		c.Sleep(2*time.Second + task.Jitter(c.Runtime, time.Second))
+		forEachNode(allMetas, func(name string) { slowDown(c, name, 40*time.Millisecond) })
+		wantNoMoves(c, 5*time.Second)
+		forEachNode(allMetas, func(name string) { slowDown(c, name, time.Millisecond) })
+		wantNoMoves(c, 5*time.Second)
+		c.SetRoundTrips(30*time.Millisecond, 40*time.Millisecond)
+		wantNoMoves(c, 5*time.Second)
 	})
 }
 

@@ -19,22 +19,6 @@ func (c *clocks) measureTrip(p *peerClock, e *Envelope, monotonic time.Duration)
 	}
 }
 
-// tripToHalfOf returns the shortest recent round trip within which half of some peers answer, or zero if too few have.
-func (c *clocks) tripToHalfOf(peers []uint64) time.Duration {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	now, trips := c.rt.Elapsed()+c.stoodStill, make([]time.Duration, 0, 8)
-	for _, node := range peers {
-		if p := c.peers[node]; p != nil && p.trip.known && now-p.trip.heardAt <= clockMemory {
-			trips = append(trips, time.Duration(-p.trip.offsetNanos))
-		}
-	}
-	if slices.Sort(trips); len(trips) == 0 || 2*len(trips) < len(peers) {
-		return 0
-	}
-	return trips[(len(peers)-1)/2]
-}
-
 // allowForDelays returns how late it may have been when a request came that a quorum has confirmed since. The right
 // clock may be any with which a majority could agree, if each is ahead of its reading by up to a round trip. It needs the mutex.
 func (c *clocks) allowForDelays(voters []uint64, own, reached int64, elapsed time.Duration) int64 {

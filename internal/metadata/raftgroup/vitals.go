@@ -24,6 +24,9 @@ const (
 	starvedOdds = 10
 	// The time of fewer calls than this says nothing.
 	fewestCalls = 4
+	// A host tells the shortest of its last toldTrips to a peer, but is judged by that of more.
+	// So when the whole network slows down, its peers have said so before it finds its own link slow.
+	toldTrips, lastingTrips = 2, 5
 
 	ticksPerSecond = int64(time.Second / tickInterval)
 )
@@ -47,6 +50,8 @@ type vitals struct {
 type heardVitals struct {
 	*Vitals
 	tick int64
+	// trips are the round trips that ended with the last of them, the newest first.
+	trips [lastingTrips]time.Duration
 }
 
 // sample describes the last second.
@@ -104,10 +109,7 @@ func (h *Host) measureSelf(peers []uint64, now time.Duration) leaders.Node {
 	v := &h.vitals
 	self := leaders.Node{
 		ID: h.config.ID, Stalled: h.stalls.sum(now), LogTime: h.LogTime(), WakeDelay: time.Duration(h.stalls.wakeDelay.Load()),
-		Cores: v.sample.cores, LacksCPU: v.sample.lacksCPU, ReachesPanel: h.reach.hasReached(now),
-	}
-	if h.isAlert() && h.tellsVitals() {
-		self.Trip = h.clocks.tripToHalfOf(peers)
+		Cores: v.sample.cores, LacksCPU: v.sample.lacksCPU, ReachesPanel: h.reach.hasReached(now), Trip: h.tripToHalfOf(peers, lastingTrips),
 	}
 	v.stalled.Store(int64(self.Stalled))
 	return self
@@ -125,7 +127,7 @@ func (h *Host) tellVitals(peers []uint64, m leaders.Measurements, stance leaders
 	next, last := &Vitals{
 		Loaded: m.Loaded, DoubtsPanel: h.reach.unanswered(m.Now) > 0, ReachesPanel: m.Self.ReachesPanel,
 		StalledMicros: uint64(m.Self.Stalled.Microseconds()), LogMicros: uint64(h.logTimes.Usual().Microseconds()),
-		TripMicros: uint64(m.Self.Trip.Microseconds()), WakeMicros: uint64(m.Self.WakeDelay.Microseconds()), Cores: float32(m.Self.Cores),
+		TripMicros: uint64(h.tripToHalfOf(peers, toldTrips).Microseconds()), WakeMicros: uint64(m.Self.WakeDelay.Microseconds()), Cores: float32(m.Self.Cores),
 		Busy: stance.Busy, Crowded: stance.Crowded,
 		LimitCores: float32(stance.Limit.Cores), LimitBytes: float32(stance.Limit.Bytes), LimitSeconds: uint32(stance.Limit.Left / time.Second),
 	}, h.vitals.told
@@ -138,7 +140,8 @@ func (h *Host) tellVitals(peers []uint64, m leaders.Measurements, stance leaders
 	}
 }
 
-func (h *Host) hearVitals(from uint64, told *Vitals) {
+func (h *Host) hearVitals(e *Envelope) {
+	told := e.Vitals
 	if told == nil {
 		return
 	}
@@ -151,20 +154,50 @@ func (h *Host) hearVitals(from uint64, told *Vitals) {
 	v := &h.vitals
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	if _, known := v.peers[from]; known || len(v.peers) < maxPeers {
-		v.peers[from] = heardVitals{told, h.ticks.Load()}
+	last, known := v.peers[e.From]
+	if !known && len(v.peers) >= maxPeers {
+		return
 	}
+	next := heardVitals{Vitals: told, tick: h.ticks.Load()}
+	if h.isFresh(last) {
+		copy(next.trips[1:], last.trips[:])
+	}
+	if e.EchoBoot == h.clocks.boot {
+		next.trips[0] = max(h.rt.Elapsed()-time.Duration(e.EchoElapsedNanos+e.ElapsedNanos-e.EchoHeardNanos), 0)
+	}
+	v.peers[e.From] = next
 }
 
-// describePeers returns those that have been heard lately: by their vitals, or else by their answers.
+func (h *Host) isFresh(v heardVitals) bool {
+	return v.Vitals != nil && h.ticks.Load()-v.tick < alertTicks
+}
+
+// tripToHalfOf returns the round trip within which half of some peers answer, by so many samples of each. It is zero if too few have.
+func (h *Host) tripToHalfOf(peers []uint64, samples int) time.Duration {
+	h.vitals.mu.Lock()
+	defer h.vitals.mu.Unlock()
+	trips := make([]time.Duration, 0, 8)
+	for _, id := range peers {
+		if v := h.vitals.peers[id]; h.isFresh(v) {
+			trips = append(trips, slices.Min(v.trips[:samples]))
+		}
+	}
+	if slices.Sort(trips); len(trips) == 0 || 2*len(trips) < len(peers) {
+		return 0
+	}
+	return trips[(len(peers)-1)/2]
+}
+
+// describePeers returns those that have been heard lately. Their answers may have news that their vitals do not have yet.
 func (h *Host) describePeers(peers []uint64, answers map[uint64]leaders.Node, resting []uint64) (nodes []leaders.Node) {
 	h.vitals.mu.Lock()
 	defer h.vitals.mu.Unlock()
 	for _, id := range peers {
 		n, heard := answers[id]
-		if v := h.vitals.peers[id]; v.Vitals != nil && h.ticks.Load()-v.tick < alertTicks {
+		if v := h.vitals.peers[id]; h.isFresh(v) {
 			n, heard = leaders.Node{
-				Stalled: fromMicros(v.StalledMicros), LogTime: fromMicros(v.LogMicros), Trip: fromMicros(v.TripMicros), WakeDelay: fromMicros(v.WakeMicros),
+				Stalled: max(n.Stalled, fromMicros(v.StalledMicros)), LogTime: max(n.LogTime, fromMicros(v.LogMicros)),
+				Trip: fromMicros(v.TripMicros), WakeDelay: fromMicros(v.WakeMicros),
 				Cores: float64(v.Cores), ReachesPanel: v.ReachesPanel,
 				Stance: leaders.Stance{Busy: v.Busy, Crowded: v.Crowded, Limit: leaders.Limit{
 					Cores: float64(v.LimitCores), Bytes: float64(v.LimitBytes), Left: time.Duration(v.LimitSeconds) * time.Second,
