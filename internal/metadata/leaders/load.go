@@ -113,6 +113,6 @@ func fallsBehind(m Measurements) bool {
 			leads++
 		}
 	}
-	needed := medianVoter(m.Peers, func(n *Node) time.Duration { return n.LogTime + n.Trip + 2*n.WakeDelay + n.Stalled/stallsInAWindow })
+	needed := medianVoter(m.Peers, func(n *Node) time.Duration { return n.LogTime + n.Trip + n.Stalled/stallsInAWindow })
 	return m.Self.LacksCPU && 2*leads > len(m.Groups) && m.CallTime > max(promptCall, slowFactor*needed)
 }
