@@ -95,6 +95,31 @@ func TestALeaderThatIsBusierThanItsFollowersIsNotSick(t *testing.T) {
 	want(t, c, time.Minute)
 }
 
+func TestShardsSpreadOnlyIfCommitsAreLateForWantOfCPU(t *testing.T) {
+	t.Parallel()
+	for name, s := range map[string]struct {
+		callTime, followersLog time.Duration
+		longWaits              float64
+		spreads                bool
+	}{
+		"a busy host":       {30 * ms, 2 * ms, 0.2, false},
+		"a full one":        {30 * ms, 2 * ms, 0.8, true},
+		"a very late one":   {150 * ms, 2 * ms, 0.2, true},
+		"a slow witness":    {300 * ms, 2 * ms, 0.05, false},
+		"slow followers":    {60 * ms, 25 * ms, 0.8, false},
+		"one that keeps up": {15 * ms, 2 * ms, 0.8, false},
+	} {
+		c := gathered(t, 5)
+		for _, n := range c.nodes {
+			n.own.LogTime = s.followersLog
+		}
+		c.soleLeader().callTime, c.soleLeader().longWaits = s.callTime, s.longWaits
+		if c.run(10 * time.Second); (c.soleLeader() == nil) != s.spreads {
+			t.Errorf("%s: the leaders are %v", name, c.leaders)
+		}
+	}
+}
+
 func TestACellRemembersTheLoadThatWasTooMuchForOneLeader(t *testing.T) {
 	t.Parallel()
 	c := gathered(t, 5)

@@ -14,6 +14,8 @@ const (
 
 	// Commits are late after promptCall, and slowFactor times what the followers and the way to them need.
 	promptCall = 20 * time.Millisecond
+	// A node lacks CPU from someWaits on. A busy host causes that now and then, so short of mostWaits commits must be later in proportion.
+	someWaits, mostWaits = 0.1, 0.5
 	// A follower's stalls are taken to cost each commit this part of their sum.
 	stallsInAWindow = 100
 
@@ -88,7 +90,7 @@ func (l *load) check(m Measurements, well bool) {
 	}
 	if lasts(&l.fullChecks, m.Now < l.limitUntil && cores > share*l.limitCores*float64(measured) && m.Bytes > share*l.limitBytes) {
 		l.crowdedUntil = m.Now + staysSpread
-		if m.Self.LacksCPU {
+		if m.LongWaits > someWaits {
 			l.limitUntil = m.Now + limitLife
 		}
 	}
@@ -114,5 +116,6 @@ func fallsBehind(m Measurements) bool {
 		}
 	}
 	needed := medianVoter(m.Peers, func(n *Node) time.Duration { return n.LogTime + n.Trip + n.Stalled/stallsInAWindow })
-	return m.Self.LacksCPU && 2*leads > len(m.Groups) && m.CallTime > max(promptCall, slowFactor*needed)
+	lateness := float64(m.CallTime) / float64(max(promptCall, slowFactor*needed))
+	return 2*leads > len(m.Groups) && m.LongWaits > someWaits && lateness*min(m.LongWaits, mostWaits) > mostWaits
 }

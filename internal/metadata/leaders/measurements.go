@@ -21,6 +21,8 @@ type Measurements struct {
 	Entries uint64
 	// Bytes is how many its log has taken in the last second.
 	Bytes float64
+	// LongWaits is the share of its goroutines that have waited long for a thread in the last second.
+	LongWaits float64
 	// CallTime is how long its clients' commits have taken in the last second, on average.
 	CallTime time.Duration
 }
@@ -35,9 +37,8 @@ type Node struct {
 	LogTime, Trip time.Duration
 	// WakeDelay is how long a timer waits behind its other work, on average.
 	WakeDelay time.Duration
-	// Cores is how much CPU it uses. LacksCPU is set if its goroutines wait for threads.
-	Cores    float64
-	LacksCPU bool
+	// Cores is how much CPU it uses.
+	Cores float64
 	// ReachesPanel is set if the stores have just answered its probe.
 	ReachesPanel bool
 	// Stance is that of a peer's last Verdict.

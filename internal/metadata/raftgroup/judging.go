@@ -36,7 +36,9 @@ func (h *Host) judgeLeaders(leads, stuck bool) {
 		h.takeSample()
 	}
 	doubt, last := h.reach.unanswered(now), h.vitals.sample
-	m := leaders.Measurements{Now: now, Loaded: last.loaded, Bytes: last.bytes, CallTime: last.callTime, Stuck: stuck, CutOff: doubt >= cutOffAfter}
+	m := leaders.Measurements{
+		Now: now, Loaded: last.loaded, Bytes: last.bytes, LongWaits: last.waitShare, CallTime: last.callTime, Stuck: stuck, CutOff: doubt >= cutOffAfter,
+	}
 	h.probePanel(leads, now)
 	if stuck || m.CutOff {
 		h.unableUntil.Store(ticks + electionTicks)
@@ -131,7 +133,7 @@ func (h *Host) carryOut(m leaders.Measurements, v *leaders.Verdict) {
 		case v.Measured > 0:
 			log, facts = h.config.Logger.Warn, append(facts, "measured", v.Measured.Round(time.Millisecond), "bound", v.Bound.Round(time.Millisecond))
 		case kind.Reason == leaders.Spread:
-			facts = append(facts, "commit", m.CallTime.Round(time.Millisecond), "cores", float32(m.Self.Cores), "bytes", int64(m.Bytes))
+			facts = append(facts, "commit", m.CallTime.Round(time.Millisecond), "percent_waiting", int(100*m.LongWaits), "millicores", int(1000*m.Self.Cores))
 		case v.Sickness != "":
 			log = h.config.Logger.Warn
 		}

@@ -20,8 +20,6 @@ const (
 	loadedWrites, oldLoadedWrites = 20, 50
 	// It stays alert for alertTicks after the last reason, and a peer's vitals count for as long.
 	alertTicks = electionTicks
-	// It lacks CPU if one wait for a thread in starvedOdds was long.
-	starvedOdds = 10
 	// The time of fewer calls than this says nothing.
 	fewestCalls = 4
 	// A host tells the shortest of its last toldTrips to a peer, but is judged by that of more.
@@ -56,9 +54,9 @@ type heardVitals struct {
 
 // sample describes the last second.
 type sample struct {
-	loaded, lacksCPU bool
-	cores, bytes     float64
-	callTime         time.Duration
+	loaded                  bool
+	cores, bytes, waitShare float64
+	callTime                time.Duration
 	// The counters stood so at its end.
 	at, cpu          time.Duration
 	waits, longWaits uint64
@@ -88,7 +86,7 @@ func (h *Host) takeSample() {
 	next.waits, next.longWaits = h.rt.ThreadWaits()
 	writes := v.writes.Swap(0)
 	next.loaded = writes >= oldLoadedWrites || writes >= loadedWrites && h.tellsVitals()
-	next.lacksCPU = (next.longWaits-last.longWaits)*starvedOdds > next.waits-last.waits
+	next.waitShare = float64(next.longWaits-last.longWaits) / float64(max(next.waits-last.waits, 1))
 	seconds := max(next.at-last.at, 1).Seconds()
 	next.cores, next.bytes = (next.cpu-last.cpu).Seconds()/seconds, float64(v.bytes.Swap(0))/seconds
 	if calls, took := v.calls.Swap(0), v.callTime.Swap(0); calls >= fewestCalls {
@@ -109,7 +107,7 @@ func (h *Host) measureSelf(peers []uint64, now time.Duration) leaders.Node {
 	v := &h.vitals
 	self := leaders.Node{
 		ID: h.config.ID, Stalled: h.stalls.sum(now), LogTime: h.LogTime(), WakeDelay: time.Duration(h.stalls.wakeDelay.Load()),
-		Cores: v.sample.cores, LacksCPU: v.sample.lacksCPU, ReachesPanel: h.reach.hasReached(now), Trip: h.tripToHalfOf(peers, lastingTrips),
+		Cores: v.sample.cores, ReachesPanel: h.reach.hasReached(now), Trip: h.tripToHalfOf(peers, lastingTrips),
 	}
 	v.stalled.Store(int64(self.Stalled))
 	return self
