@@ -405,6 +405,7 @@ type Command struct {
 	//
 	//	*Command_Change
 	//	*Command_Appends
+	//	*Command_ShortHead
 	//	*Command_Replay
 	//	*Command_Remember
 	//	*Command_Recall
@@ -518,6 +519,15 @@ func (x *Command) GetAppends() *Appends {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Appends); ok {
 			return x.Appends
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetShortHead() *ShortHead {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ShortHead); ok {
+			return x.ShortHead
 		}
 	}
 	return nil
@@ -1058,6 +1068,11 @@ type Command_Appends struct {
 	Appends *Appends `protobuf:"bytes,61,opt,name=appends,proto3,oneof"`
 }
 
+type Command_ShortHead struct {
+	// Only a leader makes it, and it needs protocol.ShortHeads.
+	ShortHead *ShortHead `protobuf:"bytes,211,opt,name=short_head,json=shortHead,proto3,oneof"`
+}
+
 type Command_Replay struct {
 	Replay *Replay `protobuf:"bytes,2,opt,name=replay,proto3,oneof"`
 }
@@ -1315,6 +1330,8 @@ type Command_SetFullBuckets struct {
 func (*Command_Change) isCommand_Kind() {}
 
 func (*Command_Appends) isCommand_Kind() {}
+
+func (*Command_ShortHead) isCommand_Kind() {}
 
 func (*Command_Replay) isCommand_Kind() {}
 
@@ -2120,6 +2137,60 @@ func (x *Appends) GetWishes() []*Wishes {
 	return nil
 }
 
+// ShortHead stands for a change, or for Appends, whose first change is a row (heads.go).
+type ShortHead struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Row   []byte                 `protobuf:"bytes,1,opt,name=row,proto3" json:"row,omitempty"`
+	// All but their first. It is absent for a single change.
+	Appends       *Appends `protobuf:"bytes,2,opt,name=appends,proto3" json:"appends,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ShortHead) Reset() {
+	*x = ShortHead{}
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ShortHead) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ShortHead) ProtoMessage() {}
+
+func (x *ShortHead) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ShortHead.ProtoReflect.Descriptor instead.
+func (*ShortHead) Descriptor() ([]byte, []int) {
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ShortHead) GetRow() []byte {
+	if x != nil {
+		return x.Row
+	}
+	return nil
+}
+
+func (x *ShortHead) GetAppends() *Appends {
+	if x != nil {
+		return x.Appends
+	}
+	return nil
+}
+
 // Wishes are the fields of a Change that a client's headers decide, and so may differ from row to row.
 type Wishes struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2134,7 +2205,7 @@ type Wishes struct {
 
 func (x *Wishes) Reset() {
 	*x = Wishes{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2146,7 +2217,7 @@ func (x *Wishes) String() string {
 func (*Wishes) ProtoMessage() {}
 
 func (x *Wishes) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[6]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2159,7 +2230,7 @@ func (x *Wishes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Wishes.ProtoReflect.Descriptor instead.
 func (*Wishes) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{6}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Wishes) GetConditions() *Conditions {
@@ -2219,7 +2290,7 @@ type Timing struct {
 
 func (x *Timing) Reset() {
 	*x = Timing{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2231,7 +2302,7 @@ func (x *Timing) String() string {
 func (*Timing) ProtoMessage() {}
 
 func (x *Timing) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[7]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2244,7 +2315,7 @@ func (x *Timing) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Timing.ProtoReflect.Descriptor instead.
 func (*Timing) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{7}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Timing) GetProcess() uint64 {
@@ -2319,7 +2390,7 @@ type SteadyName struct {
 
 func (x *SteadyName) Reset() {
 	*x = SteadyName{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2331,7 +2402,7 @@ func (x *SteadyName) String() string {
 func (*SteadyName) ProtoMessage() {}
 
 func (x *SteadyName) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[8]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2344,7 +2415,7 @@ func (x *SteadyName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SteadyName.ProtoReflect.Descriptor instead.
 func (*SteadyName) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{8}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SteadyName) GetName() string {
@@ -2388,7 +2459,7 @@ type Replay struct {
 
 func (x *Replay) Reset() {
 	*x = Replay{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2400,7 +2471,7 @@ func (x *Replay) String() string {
 func (*Replay) ProtoMessage() {}
 
 func (x *Replay) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[9]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2413,7 +2484,7 @@ func (x *Replay) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Replay.ProtoReflect.Descriptor instead.
 func (*Replay) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{9}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Replay) GetKey() []byte {
@@ -2454,7 +2525,7 @@ type Remember struct {
 
 func (x *Remember) Reset() {
 	*x = Remember{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2466,7 +2537,7 @@ func (x *Remember) String() string {
 func (*Remember) ProtoMessage() {}
 
 func (x *Remember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[10]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2479,7 +2550,7 @@ func (x *Remember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Remember.ProtoReflect.Descriptor instead.
 func (*Remember) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{10}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Remember) GetKey() []byte {
@@ -2534,7 +2605,7 @@ type Recall struct {
 
 func (x *Recall) Reset() {
 	*x = Recall{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2617,7 @@ func (x *Recall) String() string {
 func (*Recall) ProtoMessage() {}
 
 func (x *Recall) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[11]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2630,7 @@ func (x *Recall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Recall.ProtoReflect.Descriptor instead.
 func (*Recall) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{11}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Recall) GetKey() []byte {
@@ -2613,7 +2684,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2625,7 +2696,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[12]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2638,7 +2709,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{12}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Attempt) GetBeganAt() int64 {
@@ -2698,7 +2769,7 @@ type NoteRead struct {
 
 func (x *NoteRead) Reset() {
 	*x = NoteRead{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2710,7 +2781,7 @@ func (x *NoteRead) String() string {
 func (*NoteRead) ProtoMessage() {}
 
 func (x *NoteRead) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[13]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2723,7 +2794,7 @@ func (x *NoteRead) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NoteRead.ProtoReflect.Descriptor instead.
 func (*NoteRead) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{13}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *NoteRead) GetName() string {
@@ -2771,7 +2842,7 @@ type SwitchRepack struct {
 
 func (x *SwitchRepack) Reset() {
 	*x = SwitchRepack{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2783,7 +2854,7 @@ func (x *SwitchRepack) String() string {
 func (*SwitchRepack) ProtoMessage() {}
 
 func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[14]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2796,7 +2867,7 @@ func (x *SwitchRepack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SwitchRepack.ProtoReflect.Descriptor instead.
 func (*SwitchRepack) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{14}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SwitchRepack) GetPaused() bool {
@@ -2874,7 +2945,7 @@ type Lock struct {
 
 func (x *Lock) Reset() {
 	*x = Lock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2886,7 +2957,7 @@ func (x *Lock) String() string {
 func (*Lock) ProtoMessage() {}
 
 func (x *Lock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[15]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2899,7 +2970,7 @@ func (x *Lock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lock.ProtoReflect.Descriptor instead.
 func (*Lock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{15}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Lock) GetTransaction() uint64 {
@@ -2986,7 +3057,7 @@ type Freeze struct {
 
 func (x *Freeze) Reset() {
 	*x = Freeze{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2998,7 +3069,7 @@ func (x *Freeze) String() string {
 func (*Freeze) ProtoMessage() {}
 
 func (x *Freeze) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[16]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3011,7 +3082,7 @@ func (x *Freeze) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Freeze.ProtoReflect.Descriptor instead.
 func (*Freeze) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{16}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Freeze) GetTransaction() uint64 {
@@ -3158,7 +3229,7 @@ type Decide struct {
 
 func (x *Decide) Reset() {
 	*x = Decide{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3170,7 +3241,7 @@ func (x *Decide) String() string {
 func (*Decide) ProtoMessage() {}
 
 func (x *Decide) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[17]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3183,7 +3254,7 @@ func (x *Decide) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Decide.ProtoReflect.Descriptor instead.
 func (*Decide) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{17}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Decide) GetTransaction() uint64 {
@@ -3369,7 +3440,7 @@ type Assembly struct {
 
 func (x *Assembly) Reset() {
 	*x = Assembly{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3381,7 +3452,7 @@ func (x *Assembly) String() string {
 func (*Assembly) ProtoMessage() {}
 
 func (x *Assembly) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[18]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3394,7 +3465,7 @@ func (x *Assembly) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Assembly.ProtoReflect.Descriptor instead.
 func (*Assembly) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{18}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Assembly) GetParts() []*ChosenPart {
@@ -3476,7 +3547,7 @@ type Lifespan struct {
 
 func (x *Lifespan) Reset() {
 	*x = Lifespan{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3488,7 +3559,7 @@ func (x *Lifespan) String() string {
 func (*Lifespan) ProtoMessage() {}
 
 func (x *Lifespan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[19]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3501,7 +3572,7 @@ func (x *Lifespan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lifespan.ProtoReflect.Descriptor instead.
 func (*Lifespan) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{19}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Lifespan) GetExpiry() *entry.Expiry {
@@ -3626,7 +3697,7 @@ type ChosenPart struct {
 
 func (x *ChosenPart) Reset() {
 	*x = ChosenPart{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3638,7 +3709,7 @@ func (x *ChosenPart) String() string {
 func (*ChosenPart) ProtoMessage() {}
 
 func (x *ChosenPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[20]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3651,7 +3722,7 @@ func (x *ChosenPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChosenPart.ProtoReflect.Descriptor instead.
 func (*ChosenPart) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{20}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ChosenPart) GetNumber() int64 {
@@ -3680,7 +3751,7 @@ type Resolve struct {
 
 func (x *Resolve) Reset() {
 	*x = Resolve{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3692,7 +3763,7 @@ func (x *Resolve) String() string {
 func (*Resolve) ProtoMessage() {}
 
 func (x *Resolve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[21]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3705,7 +3776,7 @@ func (x *Resolve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resolve.ProtoReflect.Descriptor instead.
 func (*Resolve) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{21}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Resolve) GetTransaction() uint64 {
@@ -3735,7 +3806,7 @@ type Thaw struct {
 
 func (x *Thaw) Reset() {
 	*x = Thaw{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3747,7 +3818,7 @@ func (x *Thaw) String() string {
 func (*Thaw) ProtoMessage() {}
 
 func (x *Thaw) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[22]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3760,7 +3831,7 @@ func (x *Thaw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Thaw.ProtoReflect.Descriptor instead.
 func (*Thaw) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{22}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Thaw) GetTransaction() uint64 {
@@ -3805,7 +3876,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +3888,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[23]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +3901,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{23}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Unlock) GetTransaction() uint64 {
@@ -3874,7 +3945,7 @@ type Unbind struct {
 
 func (x *Unbind) Reset() {
 	*x = Unbind{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3886,7 +3957,7 @@ func (x *Unbind) String() string {
 func (*Unbind) ProtoMessage() {}
 
 func (x *Unbind) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[24]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3899,7 +3970,7 @@ func (x *Unbind) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unbind.ProtoReflect.Descriptor instead.
 func (*Unbind) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{24}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Unbind) GetName() string {
@@ -3946,7 +4017,7 @@ type Swap struct {
 
 func (x *Swap) Reset() {
 	*x = Swap{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3958,7 +4029,7 @@ func (x *Swap) String() string {
 func (*Swap) ProtoMessage() {}
 
 func (x *Swap) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[25]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3971,7 +4042,7 @@ func (x *Swap) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Swap.ProtoReflect.Descriptor instead.
 func (*Swap) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{25}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Swap) GetFile() uint64 {
@@ -4072,7 +4143,7 @@ type RepackReport struct {
 
 func (x *RepackReport) Reset() {
 	*x = RepackReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4084,7 +4155,7 @@ func (x *RepackReport) String() string {
 func (*RepackReport) ProtoMessage() {}
 
 func (x *RepackReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[26]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4097,7 +4168,7 @@ func (x *RepackReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepackReport.ProtoReflect.Descriptor instead.
 func (*RepackReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{26}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RepackReport) GetFile() uint64 {
@@ -4192,7 +4263,7 @@ type Renew struct {
 
 func (x *Renew) Reset() {
 	*x = Renew{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4204,7 +4275,7 @@ func (x *Renew) String() string {
 func (*Renew) ProtoMessage() {}
 
 func (x *Renew) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[27]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4217,7 +4288,7 @@ func (x *Renew) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Renew.ProtoReflect.Descriptor instead.
 func (*Renew) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{27}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Renew) GetLease() *Lease {
@@ -4258,7 +4329,7 @@ type ExpireLease struct {
 
 func (x *ExpireLease) Reset() {
 	*x = ExpireLease{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4270,7 +4341,7 @@ func (x *ExpireLease) String() string {
 func (*ExpireLease) ProtoMessage() {}
 
 func (x *ExpireLease) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[28]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4283,7 +4354,7 @@ func (x *ExpireLease) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExpireLease.ProtoReflect.Descriptor instead.
 func (*ExpireLease) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{28}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ExpireLease) GetHolder() uint64 {
@@ -4315,7 +4386,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4327,7 +4398,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[29]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4340,7 +4411,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{29}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Fence) GetSlab() uint64 {
@@ -4384,7 +4455,7 @@ type DemandCheck struct {
 
 func (x *DemandCheck) Reset() {
 	*x = DemandCheck{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4396,7 +4467,7 @@ func (x *DemandCheck) String() string {
 func (*DemandCheck) ProtoMessage() {}
 
 func (x *DemandCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[30]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4409,7 +4480,7 @@ func (x *DemandCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DemandCheck.ProtoReflect.Descriptor instead.
 func (*DemandCheck) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{30}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *DemandCheck) GetWriter() uint64 {
@@ -4450,7 +4521,7 @@ type LeaveSlab struct {
 
 func (x *LeaveSlab) Reset() {
 	*x = LeaveSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4462,7 +4533,7 @@ func (x *LeaveSlab) String() string {
 func (*LeaveSlab) ProtoMessage() {}
 
 func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[31]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4475,7 +4546,7 @@ func (x *LeaveSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaveSlab.ProtoReflect.Descriptor instead.
 func (*LeaveSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{31}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LeaveSlab) GetSlab() uint64 {
@@ -4528,7 +4599,7 @@ type CloseSlab struct {
 
 func (x *CloseSlab) Reset() {
 	*x = CloseSlab{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4540,7 +4611,7 @@ func (x *CloseSlab) String() string {
 func (*CloseSlab) ProtoMessage() {}
 
 func (x *CloseSlab) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[32]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4553,7 +4624,7 @@ func (x *CloseSlab) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CloseSlab.ProtoReflect.Descriptor instead.
 func (*CloseSlab) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{32}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *CloseSlab) GetSlab() uint64 {
@@ -4600,7 +4671,7 @@ type MarkSealed struct {
 
 func (x *MarkSealed) Reset() {
 	*x = MarkSealed{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4612,7 +4683,7 @@ func (x *MarkSealed) String() string {
 func (*MarkSealed) ProtoMessage() {}
 
 func (x *MarkSealed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[33]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4625,7 +4696,7 @@ func (x *MarkSealed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkSealed.ProtoReflect.Descriptor instead.
 func (*MarkSealed) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{33}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *MarkSealed) GetSlab() uint64 {
@@ -4645,7 +4716,7 @@ type Released struct {
 
 func (x *Released) Reset() {
 	*x = Released{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4657,7 +4728,7 @@ func (x *Released) String() string {
 func (*Released) ProtoMessage() {}
 
 func (x *Released) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[34]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4670,7 +4741,7 @@ func (x *Released) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Released.ProtoReflect.Descriptor instead.
 func (*Released) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{34}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Released) GetSlab() uint64 {
@@ -4699,7 +4770,7 @@ type ReserveCopy struct {
 
 func (x *ReserveCopy) Reset() {
 	*x = ReserveCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4711,7 +4782,7 @@ func (x *ReserveCopy) String() string {
 func (*ReserveCopy) ProtoMessage() {}
 
 func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[35]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4724,7 +4795,7 @@ func (x *ReserveCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveCopy.ProtoReflect.Descriptor instead.
 func (*ReserveCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{35}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReserveCopy) GetSlab() uint64 {
@@ -4761,7 +4832,7 @@ type ReplaceCopy struct {
 
 func (x *ReplaceCopy) Reset() {
 	*x = ReplaceCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4773,7 +4844,7 @@ func (x *ReplaceCopy) String() string {
 func (*ReplaceCopy) ProtoMessage() {}
 
 func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[36]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4786,7 +4857,7 @@ func (x *ReplaceCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplaceCopy.ProtoReflect.Descriptor instead.
 func (*ReplaceCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{36}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReplaceCopy) GetSlab() uint64 {
@@ -4828,7 +4899,7 @@ type KeptCopy struct {
 
 func (x *KeptCopy) Reset() {
 	*x = KeptCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4840,7 +4911,7 @@ func (x *KeptCopy) String() string {
 func (*KeptCopy) ProtoMessage() {}
 
 func (x *KeptCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[37]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4853,7 +4924,7 @@ func (x *KeptCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeptCopy.ProtoReflect.Descriptor instead.
 func (*KeptCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{37}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *KeptCopy) GetSlab() uint64 {
@@ -4881,7 +4952,7 @@ type AbandonCopy struct {
 
 func (x *AbandonCopy) Reset() {
 	*x = AbandonCopy{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4893,7 +4964,7 @@ func (x *AbandonCopy) String() string {
 func (*AbandonCopy) ProtoMessage() {}
 
 func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[38]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4906,7 +4977,7 @@ func (x *AbandonCopy) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AbandonCopy.ProtoReflect.Descriptor instead.
 func (*AbandonCopy) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{38}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AbandonCopy) GetSlab() uint64 {
@@ -4934,7 +5005,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4946,7 +5017,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[39]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4959,7 +5030,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{39}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Sweep) GetBudgetsFollowing() bool {
@@ -4980,7 +5051,7 @@ type RecheckRules struct {
 
 func (x *RecheckRules) Reset() {
 	*x = RecheckRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4992,7 +5063,7 @@ func (x *RecheckRules) String() string {
 func (*RecheckRules) ProtoMessage() {}
 
 func (x *RecheckRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[40]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5005,7 +5076,7 @@ func (x *RecheckRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecheckRules.ProtoReflect.Descriptor instead.
 func (*RecheckRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{40}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RecheckRules) GetFile() uint64 {
@@ -5034,7 +5105,7 @@ type OutboxMessage struct {
 
 func (x *OutboxMessage) Reset() {
 	*x = OutboxMessage{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5046,7 +5117,7 @@ func (x *OutboxMessage) String() string {
 func (*OutboxMessage) ProtoMessage() {}
 
 func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[41]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5059,7 +5130,7 @@ func (x *OutboxMessage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutboxMessage.ProtoReflect.Descriptor instead.
 func (*OutboxMessage) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{41}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OutboxMessage) GetId() uint64 {
@@ -5095,7 +5166,7 @@ type Blocker struct {
 
 func (x *Blocker) Reset() {
 	*x = Blocker{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5107,7 +5178,7 @@ func (x *Blocker) String() string {
 func (*Blocker) ProtoMessage() {}
 
 func (x *Blocker) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[42]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5120,7 +5191,7 @@ func (x *Blocker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Blocker.ProtoReflect.Descriptor instead.
 func (*Blocker) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{42}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Blocker) GetTransaction() uint64 {
@@ -5211,7 +5282,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5223,7 +5294,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[43]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5236,7 +5307,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{43}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *Result) GetOutcome() Outcome {
@@ -5487,7 +5558,7 @@ type Rival struct {
 
 func (x *Rival) Reset() {
 	*x = Rival{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5499,7 +5570,7 @@ func (x *Rival) String() string {
 func (*Rival) ProtoMessage() {}
 
 func (x *Rival) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[44]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5512,7 +5583,7 @@ func (x *Rival) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Rival.ProtoReflect.Descriptor instead.
 func (*Rival) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{44}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Rival) GetAge() int64 {
@@ -5557,7 +5628,7 @@ type Times struct {
 
 func (x *Times) Reset() {
 	*x = Times{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5569,7 +5640,7 @@ func (x *Times) String() string {
 func (*Times) ProtoMessage() {}
 
 func (x *Times) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[45]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5582,7 +5653,7 @@ func (x *Times) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Times.ProtoReflect.Descriptor instead.
 func (*Times) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{45}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Times) GetIndex() []byte {
@@ -5617,7 +5688,7 @@ type ConfirmRules struct {
 
 func (x *ConfirmRules) Reset() {
 	*x = ConfirmRules{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[46]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5629,7 +5700,7 @@ func (x *ConfirmRules) String() string {
 func (*ConfirmRules) ProtoMessage() {}
 
 func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[46]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5642,7 +5713,7 @@ func (x *ConfirmRules) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfirmRules.ProtoReflect.Descriptor instead.
 func (*ConfirmRules) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{46}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ConfirmRules) GetRevision() uint64 {
@@ -5670,7 +5741,7 @@ type ReclaimReport struct {
 
 func (x *ReclaimReport) Reset() {
 	*x = ReclaimReport{}
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[47]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5682,7 +5753,7 @@ func (x *ReclaimReport) String() string {
 func (*ReclaimReport) ProtoMessage() {}
 
 func (x *ReclaimReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[47]
+	mi := &file_internal_metadata_catalog_commands_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5695,7 +5766,7 @@ func (x *ReclaimReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReclaimReport.ProtoReflect.Descriptor instead.
 func (*ReclaimReport) Descriptor() ([]byte, []int) {
-	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{47}
+	return file_internal_metadata_catalog_commands_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ReclaimReport) GetAskedAt() int64 {
@@ -5718,10 +5789,12 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\n" +
 	"(internal/metadata/catalog/commands.proto\x12\x0equarry.catalog\x1a'internal/metadata/catalog/records.proto\x1a\x1finternal/base/entry/entry.proto\"<\n" +
 	"\x05Batch\x123\n" +
-	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xf3\x18\n" +
+	"\bcommands\x18\x01 \x03(\v2\x17.quarry.catalog.CommandR\bcommands\"\xb0\x19\n" +
 	"\aCommand\x120\n" +
 	"\x06change\x18\x01 \x01(\v2\x16.quarry.catalog.ChangeH\x00R\x06change\x123\n" +
-	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x120\n" +
+	"\aappends\x18= \x01(\v2\x17.quarry.catalog.AppendsH\x00R\aappends\x12;\n" +
+	"\n" +
+	"short_head\x18\xd3\x01 \x01(\v2\x19.quarry.catalog.ShortHeadH\x00R\tshortHead\x120\n" +
 	"\x06replay\x18\x02 \x01(\v2\x16.quarry.catalog.ReplayH\x00R\x06replay\x126\n" +
 	"\bremember\x18\x03 \x01(\v2\x18.quarry.catalog.RememberH\x00R\bremember\x120\n" +
 	"\x06recall\x18F \x01(\v2\x16.quarry.catalog.RecallH\x00R\x06recall\x128\n" +
@@ -5874,7 +5947,10 @@ const file_internal_metadata_catalog_commands_proto_rawDesc = "" +
 	"\x04rows\x18\x03 \x01(\fR\x04rows\x12+\n" +
 	"\x11has_plain_lengths\x18\xd4\a \x01(\bR\x0fhasPlainLengths\x12\x15\n" +
 	"\x05short\x18\xd8\t \x01(\bR\x05short\x12/\n" +
-	"\x06wishes\x18\xd9\t \x03(\v2\x16.quarry.catalog.WishesR\x06wishes\"\xf1\x01\n" +
+	"\x06wishes\x18\xd9\t \x03(\v2\x16.quarry.catalog.WishesR\x06wishes\"P\n" +
+	"\tShortHead\x12\x10\n" +
+	"\x03row\x18\x01 \x01(\fR\x03row\x121\n" +
+	"\aappends\x18\x02 \x01(\v2\x17.quarry.catalog.AppendsR\aappends\"\xf1\x01\n" +
 	"\x06Wishes\x12;\n" +
 	"\n" +
 	"conditions\x18\xd8\t \x01(\v2\x1a.quarry.catalog.ConditionsR\n" +
@@ -6285,7 +6361,7 @@ func file_internal_metadata_catalog_commands_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_metadata_catalog_commands_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_internal_metadata_catalog_commands_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(Verb)(0),                 // 0: quarry.catalog.Verb
 	(Outcome)(0),              // 1: quarry.catalog.Outcome
@@ -6296,196 +6372,199 @@ var file_internal_metadata_catalog_commands_proto_goTypes = []any{
 	(*Target)(nil),            // 6: quarry.catalog.Target
 	(*Change)(nil),            // 7: quarry.catalog.Change
 	(*Appends)(nil),           // 8: quarry.catalog.Appends
-	(*Wishes)(nil),            // 9: quarry.catalog.Wishes
-	(*Timing)(nil),            // 10: quarry.catalog.Timing
-	(*SteadyName)(nil),        // 11: quarry.catalog.SteadyName
-	(*Replay)(nil),            // 12: quarry.catalog.Replay
-	(*Remember)(nil),          // 13: quarry.catalog.Remember
-	(*Recall)(nil),            // 14: quarry.catalog.Recall
-	(*Attempt)(nil),           // 15: quarry.catalog.Attempt
-	(*NoteRead)(nil),          // 16: quarry.catalog.NoteRead
-	(*SwitchRepack)(nil),      // 17: quarry.catalog.SwitchRepack
-	(*Lock)(nil),              // 18: quarry.catalog.Lock
-	(*Freeze)(nil),            // 19: quarry.catalog.Freeze
-	(*Decide)(nil),            // 20: quarry.catalog.Decide
-	(*Assembly)(nil),          // 21: quarry.catalog.Assembly
-	(*Lifespan)(nil),          // 22: quarry.catalog.Lifespan
-	(*ChosenPart)(nil),        // 23: quarry.catalog.ChosenPart
-	(*Resolve)(nil),           // 24: quarry.catalog.Resolve
-	(*Thaw)(nil),              // 25: quarry.catalog.Thaw
-	(*Unlock)(nil),            // 26: quarry.catalog.Unlock
-	(*Unbind)(nil),            // 27: quarry.catalog.Unbind
-	(*Swap)(nil),              // 28: quarry.catalog.Swap
-	(*RepackReport)(nil),      // 29: quarry.catalog.RepackReport
-	(*Renew)(nil),             // 30: quarry.catalog.Renew
-	(*ExpireLease)(nil),       // 31: quarry.catalog.ExpireLease
-	(*Fence)(nil),             // 32: quarry.catalog.Fence
-	(*DemandCheck)(nil),       // 33: quarry.catalog.DemandCheck
-	(*LeaveSlab)(nil),         // 34: quarry.catalog.LeaveSlab
-	(*CloseSlab)(nil),         // 35: quarry.catalog.CloseSlab
-	(*MarkSealed)(nil),        // 36: quarry.catalog.MarkSealed
-	(*Released)(nil),          // 37: quarry.catalog.Released
-	(*ReserveCopy)(nil),       // 38: quarry.catalog.ReserveCopy
-	(*ReplaceCopy)(nil),       // 39: quarry.catalog.ReplaceCopy
-	(*KeptCopy)(nil),          // 40: quarry.catalog.KeptCopy
-	(*AbandonCopy)(nil),       // 41: quarry.catalog.AbandonCopy
-	(*Sweep)(nil),             // 42: quarry.catalog.Sweep
-	(*RecheckRules)(nil),      // 43: quarry.catalog.RecheckRules
-	(*OutboxMessage)(nil),     // 44: quarry.catalog.OutboxMessage
-	(*Blocker)(nil),           // 45: quarry.catalog.Blocker
-	(*Result)(nil),            // 46: quarry.catalog.Result
-	(*Rival)(nil),             // 47: quarry.catalog.Rival
-	(*Times)(nil),             // 48: quarry.catalog.Times
-	(*ConfirmRules)(nil),      // 49: quarry.catalog.ConfirmRules
-	(*ReclaimReport)(nil),     // 50: quarry.catalog.ReclaimReport
-	(entry.Code)(0),           // 51: quarry.entry.Code
-	(*Lease)(nil),             // 52: quarry.catalog.Lease
-	(*Slab)(nil),              // 53: quarry.catalog.Slab
-	(*CordonedStores)(nil),    // 54: quarry.catalog.CordonedStores
-	(*entry.RuleSet)(nil),     // 55: quarry.entry.RuleSet
-	(*FullBuckets)(nil),       // 56: quarry.catalog.FullBuckets
-	(*Pointer)(nil),           // 57: quarry.catalog.Pointer
-	(*entry.Arrivals)(nil),    // 58: quarry.entry.Arrivals
-	(*Served)(nil),            // 59: quarry.catalog.Served
-	(*Conditions)(nil),        // 60: quarry.catalog.Conditions
-	(*NewChunk)(nil),          // 61: quarry.catalog.NewChunk
-	(*entry.Expiry)(nil),      // 62: quarry.entry.Expiry
-	(entry.Tier)(0),           // 63: quarry.entry.Tier
-	(*entry.Attributes)(nil),  // 64: quarry.entry.Attributes
-	(*entry.Field)(nil),       // 65: quarry.entry.Field
-	(*entry.Past)(nil),        // 66: quarry.entry.Past
-	(entry.Beginning)(0),      // 67: quarry.entry.Beginning
-	(*Info)(nil),              // 68: quarry.catalog.Info
-	(entry.ExpirySource)(0),   // 69: quarry.entry.ExpirySource
-	(*entry.FormerNames)(nil), // 70: quarry.entry.FormerNames
-	(*Relabel)(nil),           // 71: quarry.catalog.Relabel
-	(*Binding)(nil),           // 72: quarry.catalog.Binding
-	(*Transaction)(nil),       // 73: quarry.catalog.Transaction
-	(*Hold)(nil),              // 74: quarry.catalog.Hold
-	(*Receipt)(nil),           // 75: quarry.catalog.Receipt
-	(*EarlierRead)(nil),       // 76: quarry.catalog.EarlierRead
-	(*entry.AuditTrail)(nil),  // 77: quarry.entry.AuditTrail
+	(*ShortHead)(nil),         // 9: quarry.catalog.ShortHead
+	(*Wishes)(nil),            // 10: quarry.catalog.Wishes
+	(*Timing)(nil),            // 11: quarry.catalog.Timing
+	(*SteadyName)(nil),        // 12: quarry.catalog.SteadyName
+	(*Replay)(nil),            // 13: quarry.catalog.Replay
+	(*Remember)(nil),          // 14: quarry.catalog.Remember
+	(*Recall)(nil),            // 15: quarry.catalog.Recall
+	(*Attempt)(nil),           // 16: quarry.catalog.Attempt
+	(*NoteRead)(nil),          // 17: quarry.catalog.NoteRead
+	(*SwitchRepack)(nil),      // 18: quarry.catalog.SwitchRepack
+	(*Lock)(nil),              // 19: quarry.catalog.Lock
+	(*Freeze)(nil),            // 20: quarry.catalog.Freeze
+	(*Decide)(nil),            // 21: quarry.catalog.Decide
+	(*Assembly)(nil),          // 22: quarry.catalog.Assembly
+	(*Lifespan)(nil),          // 23: quarry.catalog.Lifespan
+	(*ChosenPart)(nil),        // 24: quarry.catalog.ChosenPart
+	(*Resolve)(nil),           // 25: quarry.catalog.Resolve
+	(*Thaw)(nil),              // 26: quarry.catalog.Thaw
+	(*Unlock)(nil),            // 27: quarry.catalog.Unlock
+	(*Unbind)(nil),            // 28: quarry.catalog.Unbind
+	(*Swap)(nil),              // 29: quarry.catalog.Swap
+	(*RepackReport)(nil),      // 30: quarry.catalog.RepackReport
+	(*Renew)(nil),             // 31: quarry.catalog.Renew
+	(*ExpireLease)(nil),       // 32: quarry.catalog.ExpireLease
+	(*Fence)(nil),             // 33: quarry.catalog.Fence
+	(*DemandCheck)(nil),       // 34: quarry.catalog.DemandCheck
+	(*LeaveSlab)(nil),         // 35: quarry.catalog.LeaveSlab
+	(*CloseSlab)(nil),         // 36: quarry.catalog.CloseSlab
+	(*MarkSealed)(nil),        // 37: quarry.catalog.MarkSealed
+	(*Released)(nil),          // 38: quarry.catalog.Released
+	(*ReserveCopy)(nil),       // 39: quarry.catalog.ReserveCopy
+	(*ReplaceCopy)(nil),       // 40: quarry.catalog.ReplaceCopy
+	(*KeptCopy)(nil),          // 41: quarry.catalog.KeptCopy
+	(*AbandonCopy)(nil),       // 42: quarry.catalog.AbandonCopy
+	(*Sweep)(nil),             // 43: quarry.catalog.Sweep
+	(*RecheckRules)(nil),      // 44: quarry.catalog.RecheckRules
+	(*OutboxMessage)(nil),     // 45: quarry.catalog.OutboxMessage
+	(*Blocker)(nil),           // 46: quarry.catalog.Blocker
+	(*Result)(nil),            // 47: quarry.catalog.Result
+	(*Rival)(nil),             // 48: quarry.catalog.Rival
+	(*Times)(nil),             // 49: quarry.catalog.Times
+	(*ConfirmRules)(nil),      // 50: quarry.catalog.ConfirmRules
+	(*ReclaimReport)(nil),     // 51: quarry.catalog.ReclaimReport
+	(entry.Code)(0),           // 52: quarry.entry.Code
+	(*Lease)(nil),             // 53: quarry.catalog.Lease
+	(*Slab)(nil),              // 54: quarry.catalog.Slab
+	(*CordonedStores)(nil),    // 55: quarry.catalog.CordonedStores
+	(*entry.RuleSet)(nil),     // 56: quarry.entry.RuleSet
+	(*FullBuckets)(nil),       // 57: quarry.catalog.FullBuckets
+	(*Pointer)(nil),           // 58: quarry.catalog.Pointer
+	(*entry.Arrivals)(nil),    // 59: quarry.entry.Arrivals
+	(*Served)(nil),            // 60: quarry.catalog.Served
+	(*Conditions)(nil),        // 61: quarry.catalog.Conditions
+	(*NewChunk)(nil),          // 62: quarry.catalog.NewChunk
+	(*entry.Expiry)(nil),      // 63: quarry.entry.Expiry
+	(entry.Tier)(0),           // 64: quarry.entry.Tier
+	(*entry.Attributes)(nil),  // 65: quarry.entry.Attributes
+	(*entry.Field)(nil),       // 66: quarry.entry.Field
+	(*entry.Past)(nil),        // 67: quarry.entry.Past
+	(entry.Beginning)(0),      // 68: quarry.entry.Beginning
+	(*Info)(nil),              // 69: quarry.catalog.Info
+	(entry.ExpirySource)(0),   // 70: quarry.entry.ExpirySource
+	(*entry.FormerNames)(nil), // 71: quarry.entry.FormerNames
+	(*Relabel)(nil),           // 72: quarry.catalog.Relabel
+	(*Binding)(nil),           // 73: quarry.catalog.Binding
+	(*Transaction)(nil),       // 74: quarry.catalog.Transaction
+	(*Hold)(nil),              // 75: quarry.catalog.Hold
+	(*Receipt)(nil),           // 76: quarry.catalog.Receipt
+	(*EarlierRead)(nil),       // 77: quarry.catalog.EarlierRead
+	(*entry.AuditTrail)(nil),  // 78: quarry.entry.AuditTrail
 }
 var file_internal_metadata_catalog_commands_proto_depIdxs = []int32{
 	4,   // 0: quarry.catalog.Batch.commands:type_name -> quarry.catalog.Command
 	7,   // 1: quarry.catalog.Command.change:type_name -> quarry.catalog.Change
 	8,   // 2: quarry.catalog.Command.appends:type_name -> quarry.catalog.Appends
-	12,  // 3: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
-	13,  // 4: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
-	14,  // 5: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
-	16,  // 6: quarry.catalog.Command.note_read:type_name -> quarry.catalog.NoteRead
-	10,  // 7: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
-	11,  // 8: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
-	18,  // 9: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
-	19,  // 10: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
-	20,  // 11: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
-	24,  // 12: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
-	25,  // 13: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
-	26,  // 14: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
-	27,  // 15: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
-	28,  // 16: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
-	29,  // 17: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
-	51,  // 18: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
-	17,  // 19: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
-	50,  // 20: quarry.catalog.Command.report_reclaim:type_name -> quarry.catalog.ReclaimReport
-	30,  // 21: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
-	31,  // 22: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
-	52,  // 23: quarry.catalog.Command.note_silence:type_name -> quarry.catalog.Lease
-	32,  // 24: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
-	33,  // 25: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
-	53,  // 26: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
-	34,  // 27: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
-	35,  // 28: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
-	36,  // 29: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
-	37,  // 30: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
-	38,  // 31: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
-	39,  // 32: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
-	41,  // 33: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
-	40,  // 34: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
-	40,  // 35: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
-	40,  // 36: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
-	54,  // 37: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
-	42,  // 38: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
-	55,  // 39: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
-	43,  // 40: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
-	5,   // 41: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
-	49,  // 42: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
-	56,  // 43: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
-	57,  // 44: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
-	58,  // 45: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
-	59,  // 46: quarry.catalog.Target.served:type_name -> quarry.catalog.Served
-	0,   // 47: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
-	6,   // 48: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
-	60,  // 49: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
-	61,  // 50: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
-	62,  // 51: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
-	63,  // 52: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
-	64,  // 53: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
-	2,   // 54: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
-	65,  // 55: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
-	10,  // 56: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
-	66,  // 57: quarry.catalog.Change.past:type_name -> quarry.entry.Past
-	48,  // 58: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
-	67,  // 59: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
-	7,   // 60: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
-	9,   // 61: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
-	60,  // 62: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
-	62,  // 63: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
-	65,  // 64: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
-	67,  // 65: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
-	10,  // 66: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
-	15,  // 67: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
-	10,  // 68: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
-	59,  // 69: quarry.catalog.NoteRead.served:type_name -> quarry.catalog.Served
-	10,  // 70: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
-	10,  // 71: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
-	57,  // 72: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
-	60,  // 73: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
-	10,  // 74: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
-	2,   // 75: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
-	64,  // 76: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
-	57,  // 77: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
-	68,  // 78: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
-	21,  // 79: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
-	10,  // 80: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
-	2,   // 81: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
-	23,  // 82: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
-	64,  // 83: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
-	22,  // 84: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
-	68,  // 85: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
-	48,  // 86: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
-	62,  // 87: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
-	69,  // 88: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
-	70,  // 89: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
-	57,  // 90: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
-	71,  // 91: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
-	58,  // 92: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
-	61,  // 93: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
-	51,  // 94: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
-	52,  // 95: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
-	53,  // 96: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
-	4,   // 97: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
-	57,  // 98: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
-	1,   // 99: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
-	68,  // 100: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
-	57,  // 101: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
-	45,  // 102: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
-	72,  // 103: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
-	73,  // 104: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
-	53,  // 105: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
-	74,  // 106: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
-	22,  // 107: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
-	75,  // 108: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
-	58,  // 109: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
-	47,  // 110: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
-	76,  // 111: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
-	59,  // 112: quarry.catalog.Result.served:type_name -> quarry.catalog.Served
-	77,  // 113: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
-	114, // [114:114] is the sub-list for method output_type
-	114, // [114:114] is the sub-list for method input_type
-	114, // [114:114] is the sub-list for extension type_name
-	114, // [114:114] is the sub-list for extension extendee
-	0,   // [0:114] is the sub-list for field type_name
+	9,   // 3: quarry.catalog.Command.short_head:type_name -> quarry.catalog.ShortHead
+	13,  // 4: quarry.catalog.Command.replay:type_name -> quarry.catalog.Replay
+	14,  // 5: quarry.catalog.Command.remember:type_name -> quarry.catalog.Remember
+	15,  // 6: quarry.catalog.Command.recall:type_name -> quarry.catalog.Recall
+	17,  // 7: quarry.catalog.Command.note_read:type_name -> quarry.catalog.NoteRead
+	11,  // 8: quarry.catalog.Command.end_barrier:type_name -> quarry.catalog.Timing
+	12,  // 9: quarry.catalog.Command.steady_name:type_name -> quarry.catalog.SteadyName
+	19,  // 10: quarry.catalog.Command.lock:type_name -> quarry.catalog.Lock
+	20,  // 11: quarry.catalog.Command.freeze:type_name -> quarry.catalog.Freeze
+	21,  // 12: quarry.catalog.Command.decide:type_name -> quarry.catalog.Decide
+	25,  // 13: quarry.catalog.Command.resolve:type_name -> quarry.catalog.Resolve
+	26,  // 14: quarry.catalog.Command.thaw:type_name -> quarry.catalog.Thaw
+	27,  // 15: quarry.catalog.Command.unlock:type_name -> quarry.catalog.Unlock
+	28,  // 16: quarry.catalog.Command.unbind:type_name -> quarry.catalog.Unbind
+	29,  // 17: quarry.catalog.Command.swap:type_name -> quarry.catalog.Swap
+	30,  // 18: quarry.catalog.Command.repack_report:type_name -> quarry.catalog.RepackReport
+	52,  // 19: quarry.catalog.Command.offer_code:type_name -> quarry.entry.Code
+	18,  // 20: quarry.catalog.Command.switch_repack:type_name -> quarry.catalog.SwitchRepack
+	51,  // 21: quarry.catalog.Command.report_reclaim:type_name -> quarry.catalog.ReclaimReport
+	31,  // 22: quarry.catalog.Command.renew:type_name -> quarry.catalog.Renew
+	32,  // 23: quarry.catalog.Command.expire_lease:type_name -> quarry.catalog.ExpireLease
+	53,  // 24: quarry.catalog.Command.note_silence:type_name -> quarry.catalog.Lease
+	33,  // 25: quarry.catalog.Command.fence:type_name -> quarry.catalog.Fence
+	34,  // 26: quarry.catalog.Command.demand_check:type_name -> quarry.catalog.DemandCheck
+	54,  // 27: quarry.catalog.Command.create_slab:type_name -> quarry.catalog.Slab
+	35,  // 28: quarry.catalog.Command.leave_slab:type_name -> quarry.catalog.LeaveSlab
+	36,  // 29: quarry.catalog.Command.close_slab:type_name -> quarry.catalog.CloseSlab
+	37,  // 30: quarry.catalog.Command.mark_sealed:type_name -> quarry.catalog.MarkSealed
+	38,  // 31: quarry.catalog.Command.released:type_name -> quarry.catalog.Released
+	39,  // 32: quarry.catalog.Command.reserve_copy:type_name -> quarry.catalog.ReserveCopy
+	40,  // 33: quarry.catalog.Command.replace_copy:type_name -> quarry.catalog.ReplaceCopy
+	42,  // 34: quarry.catalog.Command.abandon_copy:type_name -> quarry.catalog.AbandonCopy
+	41,  // 35: quarry.catalog.Command.release_copy:type_name -> quarry.catalog.KeptCopy
+	41,  // 36: quarry.catalog.Command.waive_copy:type_name -> quarry.catalog.KeptCopy
+	41,  // 37: quarry.catalog.Command.restore_copy:type_name -> quarry.catalog.KeptCopy
+	55,  // 38: quarry.catalog.Command.cordon_stores:type_name -> quarry.catalog.CordonedStores
+	43,  // 39: quarry.catalog.Command.sweep:type_name -> quarry.catalog.Sweep
+	56,  // 40: quarry.catalog.Command.adopt_rules:type_name -> quarry.entry.RuleSet
+	44,  // 41: quarry.catalog.Command.recheck_rules:type_name -> quarry.catalog.RecheckRules
+	5,   // 42: quarry.catalog.Command.note_backup:type_name -> quarry.catalog.NoteBackup
+	50,  // 43: quarry.catalog.Command.confirm_rules:type_name -> quarry.catalog.ConfirmRules
+	57,  // 44: quarry.catalog.Command.set_full_buckets:type_name -> quarry.catalog.FullBuckets
+	58,  // 45: quarry.catalog.Target.pointer:type_name -> quarry.catalog.Pointer
+	59,  // 46: quarry.catalog.Target.writes:type_name -> quarry.entry.Arrivals
+	60,  // 47: quarry.catalog.Target.served:type_name -> quarry.catalog.Served
+	0,   // 48: quarry.catalog.Change.verb:type_name -> quarry.catalog.Verb
+	6,   // 49: quarry.catalog.Change.target:type_name -> quarry.catalog.Target
+	61,  // 50: quarry.catalog.Change.conditions:type_name -> quarry.catalog.Conditions
+	62,  // 51: quarry.catalog.Change.chunks:type_name -> quarry.catalog.NewChunk
+	63,  // 52: quarry.catalog.Change.expiry:type_name -> quarry.entry.Expiry
+	64,  // 53: quarry.catalog.Change.tier:type_name -> quarry.entry.Tier
+	65,  // 54: quarry.catalog.Change.attributes:type_name -> quarry.entry.Attributes
+	2,   // 55: quarry.catalog.Change.rules_check:type_name -> quarry.catalog.RulesCheck
+	66,  // 56: quarry.catalog.Change.fields:type_name -> quarry.entry.Field
+	11,  // 57: quarry.catalog.Change.timing:type_name -> quarry.catalog.Timing
+	67,  // 58: quarry.catalog.Change.past:type_name -> quarry.entry.Past
+	49,  // 59: quarry.catalog.Change.times:type_name -> quarry.catalog.Times
+	68,  // 60: quarry.catalog.Change.beginning:type_name -> quarry.entry.Beginning
+	7,   // 61: quarry.catalog.Appends.first:type_name -> quarry.catalog.Change
+	10,  // 62: quarry.catalog.Appends.wishes:type_name -> quarry.catalog.Wishes
+	8,   // 63: quarry.catalog.ShortHead.appends:type_name -> quarry.catalog.Appends
+	61,  // 64: quarry.catalog.Wishes.conditions:type_name -> quarry.catalog.Conditions
+	63,  // 65: quarry.catalog.Wishes.expiry:type_name -> quarry.entry.Expiry
+	66,  // 66: quarry.catalog.Wishes.fields:type_name -> quarry.entry.Field
+	68,  // 67: quarry.catalog.Wishes.beginning:type_name -> quarry.entry.Beginning
+	11,  // 68: quarry.catalog.SteadyName.timing:type_name -> quarry.catalog.Timing
+	16,  // 69: quarry.catalog.Recall.attempt:type_name -> quarry.catalog.Attempt
+	11,  // 70: quarry.catalog.Attempt.timing:type_name -> quarry.catalog.Timing
+	60,  // 71: quarry.catalog.NoteRead.served:type_name -> quarry.catalog.Served
+	11,  // 72: quarry.catalog.SwitchRepack.timing:type_name -> quarry.catalog.Timing
+	11,  // 73: quarry.catalog.Lock.timing:type_name -> quarry.catalog.Timing
+	58,  // 74: quarry.catalog.Freeze.pointer:type_name -> quarry.catalog.Pointer
+	61,  // 75: quarry.catalog.Freeze.conditions:type_name -> quarry.catalog.Conditions
+	11,  // 76: quarry.catalog.Freeze.timing:type_name -> quarry.catalog.Timing
+	2,   // 77: quarry.catalog.Freeze.rules_check:type_name -> quarry.catalog.RulesCheck
+	65,  // 78: quarry.catalog.Freeze.relabel:type_name -> quarry.entry.Attributes
+	58,  // 79: quarry.catalog.Decide.replaced:type_name -> quarry.catalog.Pointer
+	69,  // 80: quarry.catalog.Decide.found:type_name -> quarry.catalog.Info
+	22,  // 81: quarry.catalog.Decide.assembly:type_name -> quarry.catalog.Assembly
+	11,  // 82: quarry.catalog.Decide.timing:type_name -> quarry.catalog.Timing
+	2,   // 83: quarry.catalog.Decide.rules_check:type_name -> quarry.catalog.RulesCheck
+	24,  // 84: quarry.catalog.Assembly.parts:type_name -> quarry.catalog.ChosenPart
+	65,  // 85: quarry.catalog.Assembly.attributes:type_name -> quarry.entry.Attributes
+	23,  // 86: quarry.catalog.Assembly.inherited:type_name -> quarry.catalog.Lifespan
+	69,  // 87: quarry.catalog.Assembly.kept:type_name -> quarry.catalog.Info
+	49,  // 88: quarry.catalog.Assembly.times:type_name -> quarry.catalog.Times
+	63,  // 89: quarry.catalog.Lifespan.expiry:type_name -> quarry.entry.Expiry
+	70,  // 90: quarry.catalog.Lifespan.expiry_source:type_name -> quarry.entry.ExpirySource
+	71,  // 91: quarry.catalog.Lifespan.former_names:type_name -> quarry.entry.FormerNames
+	58,  // 92: quarry.catalog.Thaw.pointer:type_name -> quarry.catalog.Pointer
+	72,  // 93: quarry.catalog.Thaw.relabel:type_name -> quarry.catalog.Relabel
+	59,  // 94: quarry.catalog.Unbind.writes:type_name -> quarry.entry.Arrivals
+	62,  // 95: quarry.catalog.Swap.chunks:type_name -> quarry.catalog.NewChunk
+	52,  // 96: quarry.catalog.RepackReport.code:type_name -> quarry.entry.Code
+	53,  // 97: quarry.catalog.Renew.lease:type_name -> quarry.catalog.Lease
+	54,  // 98: quarry.catalog.LeaveSlab.record:type_name -> quarry.catalog.Slab
+	4,   // 99: quarry.catalog.OutboxMessage.command:type_name -> quarry.catalog.Command
+	58,  // 100: quarry.catalog.Blocker.pointer:type_name -> quarry.catalog.Pointer
+	1,   // 101: quarry.catalog.Result.outcome:type_name -> quarry.catalog.Outcome
+	69,  // 102: quarry.catalog.Result.info:type_name -> quarry.catalog.Info
+	58,  // 103: quarry.catalog.Result.pointer:type_name -> quarry.catalog.Pointer
+	46,  // 104: quarry.catalog.Result.blocker:type_name -> quarry.catalog.Blocker
+	73,  // 105: quarry.catalog.Result.binding:type_name -> quarry.catalog.Binding
+	74,  // 106: quarry.catalog.Result.transaction:type_name -> quarry.catalog.Transaction
+	54,  // 107: quarry.catalog.Result.slab:type_name -> quarry.catalog.Slab
+	75,  // 108: quarry.catalog.Result.hold:type_name -> quarry.catalog.Hold
+	23,  // 109: quarry.catalog.Result.lifespan:type_name -> quarry.catalog.Lifespan
+	76,  // 110: quarry.catalog.Result.receipt:type_name -> quarry.catalog.Receipt
+	59,  // 111: quarry.catalog.Result.writes:type_name -> quarry.entry.Arrivals
+	48,  // 112: quarry.catalog.Result.rival:type_name -> quarry.catalog.Rival
+	77,  // 113: quarry.catalog.Result.earlier_reads:type_name -> quarry.catalog.EarlierRead
+	60,  // 114: quarry.catalog.Result.served:type_name -> quarry.catalog.Served
+	78,  // 115: quarry.catalog.Result.audit:type_name -> quarry.entry.AuditTrail
+	116, // [116:116] is the sub-list for method output_type
+	116, // [116:116] is the sub-list for method input_type
+	116, // [116:116] is the sub-list for extension type_name
+	116, // [116:116] is the sub-list for extension extendee
+	0,   // [0:116] is the sub-list for field type_name
 }
 
 func init() { file_internal_metadata_catalog_commands_proto_init() }
@@ -6497,6 +6576,7 @@ func file_internal_metadata_catalog_commands_proto_init() {
 	file_internal_metadata_catalog_commands_proto_msgTypes[1].OneofWrappers = []any{
 		(*Command_Change)(nil),
 		(*Command_Appends)(nil),
+		(*Command_ShortHead)(nil),
 		(*Command_Replay)(nil),
 		(*Command_Remember)(nil),
 		(*Command_Recall)(nil),
@@ -6556,16 +6636,16 @@ func file_internal_metadata_catalog_commands_proto_init() {
 		(*Command_CountUsage)(nil),
 		(*Command_SetFullBuckets)(nil),
 	}
-	file_internal_metadata_catalog_commands_proto_msgTypes[27].OneofWrappers = []any{}
-	file_internal_metadata_catalog_commands_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[28].OneofWrappers = []any{}
 	file_internal_metadata_catalog_commands_proto_msgTypes[32].OneofWrappers = []any{}
+	file_internal_metadata_catalog_commands_proto_msgTypes[33].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_metadata_catalog_commands_proto_rawDesc), len(file_internal_metadata_catalog_commands_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,6 +14,7 @@ type Decoder struct {
 	// slots[:used] hold the changes in batch.
 	slots []*changeSlot
 	used  int
+	names rowNames
 }
 
 // These keep one huge log entry from pinning its memory.
@@ -37,25 +38,43 @@ const changeField protowire.Number = 1
 // Decode takes a Batch that has passed its schema's check. The result is valid until the next call.
 func (d *Decoder) Decode(encoded []byte) (*Batch, error) {
 	d.recycle()
+	var whole []byte
 	for field := range protocol.Fields(encoded) {
-		var command *Command
-		switch number, _, _ := protowire.ConsumeTag(field.Bytes); number {
-		case changeField:
-			command = &d.emptySlot().command
-		case appendsField:
-			slot := d.emptySlot()
-			slot.rows = Appends{First: &slot.change, Keys: slot.rows.Keys[:0], Rows: slot.rows.Rows[:0]}
-			slot.rowsKind.Appends, slot.command.Kind, command = &slot.rows, &slot.rowsKind, &slot.command
-			slot.timing, slot.change.Timing = Timing{}, &slot.timing
-		default:
-			command = &Command{}
+		if head, _ := cutHead(field.Bytes); head != nil {
+			whole = head
 		}
-		if err := command.UnmarshalVT(field.Bytes); err != nil {
+		command, err := d.decodeCommand(field.Bytes, whole)
+		if err != nil {
 			return nil, err
 		}
 		d.batch.Commands = append(d.batch.Commands, command)
 	}
 	return &d.batch, nil
+}
+
+// decodeCommand takes the last whole head, in case the command has a short one.
+func (d *Decoder) decodeCommand(encoded, whole []byte) (command *Command, _ error) {
+	switch number, _, _ := protowire.ConsumeTag(encoded); number {
+	case shortHeadField:
+		return d.decodeShortHead(protocol.Find(encoded, shortHeadField).Bytes, whole)
+	case changeField:
+		command = &d.emptySlot().command
+	case appendsField:
+		slot := d.emptySlot()
+		slot.asRows()
+		command = &slot.command
+	default:
+		command = &Command{}
+	}
+	return command, command.UnmarshalVT(encoded)
+}
+
+// asRows makes an empty slot's change the first of some rows.
+func (slot *changeSlot) asRows() *Appends {
+	slot.rows = Appends{First: &slot.change, Keys: slot.rows.Keys[:0], Rows: slot.rows.Rows[:0]}
+	slot.rowsKind.Appends, slot.command.Kind = &slot.rows, &slot.rowsKind
+	slot.timing, slot.change.Timing = Timing{}, &slot.timing
+	return &slot.rows
 }
 
 func (d *Decoder) recycle() {
@@ -77,6 +96,11 @@ func (d *Decoder) emptySlot() *changeSlot {
 	}
 	slot := d.slots[d.used]
 	d.used++
+	slot.empty()
+	return slot
+}
+
+func (slot *changeSlot) empty() {
 	c := &slot.change
 	for _, chunk := range c.Chunks {
 		if inner := chunk.Chunk; inner != nil {
@@ -89,5 +113,4 @@ func (d *Decoder) emptySlot() *changeSlot {
 	slot.target = Target{}
 	*c = Change{Target: &slot.target, Key: c.Key[:0], Chunks: c.Chunks[:0]}
 	slot.kind.Change, slot.command.Kind = c, &slot.kind
-	return slot
 }

@@ -66,6 +66,7 @@ func TestNoFieldOfAnAppendIsLostInARow(t *testing.T) {
 			} else {
 				m.Set(f, otherValue(f, m.NewField(f)))
 			}
+			checkJoin(t, &Decoder{}, batchOf(anAppend("b/f", 1)), batchOf(other), batchOf(anAppend("b/f", 1)))
 			want, got := batchOf(anAppend("b/f", 1), other, anAppend("b/f", 1)), &Batch{}
 			for version := uint32(protocol.Oldest); version <= protocol.Version; version, got = version+1, (&Batch{}) {
 				if err := got.Decode(want.Encode(version)); err != nil || !got.EqualVT(want) || CountResults(want.Encode(version)) != 3 {

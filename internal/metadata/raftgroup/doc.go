@@ -23,8 +23,8 @@
 //   - Nobody waits for a follower's results, so a follower applies commands in runs, every 200 ms. One that lags by
 //     0.6 s is not handed the lead, and sweeps wait for it. At 3 s the status calls it behind.
 //   - A leader sends heartbeats every 100 ms, but only every 300 ms to a follower that lacks nothing.
-//   - To confirm a read, the leader asks only the followers that were quickest last time, and the others too after 2
-//     ms.
+//   - To confirm a read, the leader asks only the followers that were quickest last time, and the others too after
+//     twice the usual time, or 2 ms.
 //   - A node keeps 128 MiB of log beyond its last checkpoint, and a leader up to 512 MiB for a replica that has been
 //     silent for less than 90 s: about 40 s at 150,000 appends a second. A replica that is further behind gets a
 //     snapshot. Its leader keeps the log after that snapshot in memory until the replica has caught up, within 2 GiB
