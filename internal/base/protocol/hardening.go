@@ -77,5 +77,6 @@ const CarriedReads = EntriesOnce
 
 // GridClock has a leader tell its clock with the answer to a round, so that gateways whose own clocks differ still meet on one grid.
 const GridClock = Hardening
+
 // ShortHeads has a leader log a gateway's first append as a row, if the entry has one like it from another gateway.
 const ShortHeads = Hardening
