@@ -3,6 +3,7 @@ package health
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -176,8 +177,8 @@ func (l *Link) owes(since moment, shares, bytes int, speed float64) bool {
 	return l.calls > 0 && (l.advance()-since.share).Seconds() < float64(shares*max(bytes, l.bytesOnWay/l.calls))/speed
 }
 
-// Wait is Runtime.Wait for a call of so many bytes that has just begun. It outlasts the timeout until the peer is to blame.
-func (l *Link) Wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration, bytes int) bool {
+// Wait is Runtime.Wait for a call of so many bytes that has just begun. It outlasts the timeout until the peers are to blame, which the caller may name.
+func (l *Link) Wait(ctx context.Context, ready <-chan struct{}, timeout time.Duration, bytes int, peers ...string) bool {
 	if timeout != task.Forever {
 		timeout = max(timeout, usualCalls*l.median.Value())
 	}
@@ -193,7 +194,7 @@ func (l *Link) Wait(ctx context.Context, ready <-chan struct{}, timeout time.Dur
 	}
 	const looksPerTimeout = 4
 	for since, pause := l.now(), timeout; !l.rt.Wait(ctx, ready, pause); pause = timeout / looksPerTimeout {
-		if ctx.Err() != nil || l.blamesPeer(since, bytes) {
+		if ctx.Err() != nil || l.blamesPeer(since, bytes, peers) {
 			return false
 		}
 	}
@@ -212,12 +213,16 @@ func (l *Link) timeBesideLongCalls(bytes int) time.Duration {
 
 // blamesPeer reports whether a call is to be hedged. If no other has succeeded meanwhile, the link may just have
 // turned slow. Then only a scout is, ever more seldom, and its success speaks against the others' peers.
-func (l *Link) blamesPeer(since moment, bytes int) bool {
+func (l *Link) blamesPeer(since moment, bytes int, peers []string) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	now := l.rt.Elapsed()
+	now, shares := l.rt.Elapsed(), hedgeShares
+	isSilent := func(peer string) bool { return l.heardFrom[peer] <= since.at }
+	if l.isCrowded() && peers != nil && !slices.ContainsFunc(peers, isSilent) {
+		shares = silentShares // Connections share a crowded link very unevenly, and a hedge takes from all others.
+	}
 	switch {
-	case (l.bytes > 0 || l.config.Patient) && l.owes(since, hedgeShares, bytes, l.speed()):
+	case (l.bytes > 0 || l.config.Patient) && l.owes(since, shares, bytes, l.speed()):
 		return false
 	case l.heardAt > since.at:
 		return true

@@ -43,7 +43,7 @@ func (c *Client) readCopies(ctx context.Context, places *placesInUse, parts []Pa
 		if asked == len(copies) {
 			places.doubt(ctx)
 		}
-		if !c.down.Wait(ctx, q.arrived, timeout, bytes) {
+		if !c.down.Wait(ctx, q.arrived, timeout, bytes, copies[asked-1].Store) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(copies[asked-1].Store)
 			}

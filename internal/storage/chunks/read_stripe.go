@@ -110,7 +110,7 @@ func (c *Client) readFragment(ctx context.Context, r *fragmentRead) (err error) 
 		if asked == len(order) {
 			r.doubt(ctx)
 		}
-		if !c.down.Wait(ctx, q.arrived, timeout, bytes) {
+		if !c.down.Wait(ctx, q.arrived, timeout, bytes, waiting...) {
 			if ctx.Err() == nil {
 				c.picker.Avoid(waiting...)
 			}
