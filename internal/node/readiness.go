@@ -26,6 +26,8 @@ const (
 // readiness tells a load balancer whether a gateway can serve. Other nodes have none.
 type readiness struct {
 	probe func(context.Context) error
+	// forReads answers a balancer that looks for a last resort.
+	forReads *readiness
 
 	// failure is set if the last probe has failed. Only one caller then waits for the next.
 	failure atomic.Pointer[error]
@@ -48,7 +50,11 @@ func (r *readiness) before(ctx context.Context, next http.Handler) http.Handler 
 		}
 		r.askedAt.Store(new(time.Now()))
 		w.Header().Set("Cache-Control", "no-store")
-		if err := r.check(ctx); err != nil {
+		asked := r
+		if request.URL.Query().Has("reads") {
+			asked = r.forReads
+		}
+		if err := asked.check(ctx); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}

@@ -7,7 +7,6 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/internal/node"
 	"fernhill.example/quarry/test/rig"
 )
 
@@ -48,10 +47,23 @@ func TestAGatewayThatCannotWriteIsReadyOnlyIfNoneCanAndItCanRead(t *testing.T) {
 			}
 			c.Sleep(3 * time.Second)
 			want := reached[0] >= needed || reached[0] > 0 && reached[1] < needed
-			ready, took := probe(c.Gateway)
+			ready, took := probe(c, c.Files.Probe)
 			c.Check(ready == want && (!ready || took < time.Second), "the gateways reach %v stores, and the first said %v after %v", reached, ready, took)
+			ready, _ = probe(c, c.Files.ProbeReads)
+			c.Check(ready == (reached[0] > 0), "with %d stores, the gateway said %v about reads", reached[0], ready)
 		})
 	}
+}
+
+func TestAGatewayWithoutMetadataMakesNoOtherUnready(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, rig.Shape{}, func(c *rig.Cluster) {
+		c.AddGateway("gateway-2")
+		c.Cut("gateway-1", "store-1")
+		c.Cut("gateway-2", "meta-1")
+		ready, _ := probe(c, c.Files.Probe)
+		c.Check(ready, "the only gateway that can read is not ready")
+	})
 }
 
 // No gateway can write then, both before and after the store counts as down.
@@ -61,17 +73,17 @@ func TestAGatewayStaysReadyWhileOneOfThreeStoresIsFrozen(t *testing.T) {
 		c.AddGateway("gateway-2")
 		c.Processes["store-2"].Pause()
 		for range 30 {
-			ready, took := probe(c.Gateway)
+			ready, took := probe(c, c.Files.Probe)
 			c.Check(ready && took < time.Second, "the gateway said %v after %v", ready, took)
 			c.Sleep(time.Second / 2)
 		}
 	})
 }
 
-func probe(g *node.Gateway) (ready bool, took time.Duration) {
-	began := g.Runtime.Elapsed()
-	ctx, cancel := g.Runtime.WithTimeout(context.Background(), 2*time.Second)
+func probe(c *rig.Cluster, ask func(context.Context) error) (ready bool, took time.Duration) {
+	began := c.Runtime.Elapsed()
+	ctx, cancel := c.Runtime.WithTimeout(context.Background(), 2*time.Second)
 	defer cancel()
-	ready = g.Files.Probe(ctx) == nil
-	return ready, g.Runtime.Elapsed() - began
+	ready = ask(ctx) == nil
+	return ready, c.Runtime.Elapsed() - began
 }

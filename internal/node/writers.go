@@ -58,7 +58,7 @@ func NewGateway(w World, scratch disk.Dir) (*Gateway, error) {
 	keys := keyring.New(w.Runtime, n.Meta, w.Config.Secrets)
 	keys.Gateway = w.Config.Name
 	meta.ServeKeySync(n.Mux, keys.Sync)
-	data.ServeReach(n.Mux, w.Config.ID)
+	data.ServeReach(n.Mux, w.Config.ID, service.ProbeShards)
 	n.always(func(ctx context.Context) { n.Meta.SeekEndedKeys(ctx, keys.HearOfEnded) })
 	inspector := inspect.Inspector{Checker: n.checker(), Chunks: data, Unused: &inspect.UnusedSlabs{}}
 	half := w.Memory.Of(budget.RequestedRepacks) / 2

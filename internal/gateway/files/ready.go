@@ -14,19 +14,26 @@ const probedShards = 4
 
 var errNoShard = errors.New("the gateway gets no answer from the metadata")
 
-// Probe fails unless the gateway shows, before ctx ends, that it reaches the shards and the stores.
-func (s *Service) Probe(ctx context.Context) error {
-	stores := task.Start(s.rt, func() (struct{}, error) { return struct{}{}, s.fetcher.chunks.CheckReach(ctx) })
-	if err := s.probeShards(ctx); err != nil {
+// Probe fails unless the gateway shows, before ctx ends, that it reaches the shards and the stores of a write.
+func (s *Service) Probe(ctx context.Context) error { return s.probe(ctx, s.fetcher.chunks.CheckWrites) }
+
+// ProbeReads is Probe for which one store will do.
+func (s *Service) ProbeReads(ctx context.Context) error {
+	return s.probe(ctx, s.fetcher.chunks.CheckReads)
+}
+
+func (s *Service) probe(ctx context.Context, checkStores func(context.Context) error) error {
+	stores := task.Start(s.rt, func() (struct{}, error) { return struct{}{}, checkStores(ctx) })
+	if err := s.ProbeShards(ctx); err != nil {
 		return err
 	}
 	_, err := stores.Result()
 	return err
 }
 
-// probeShards needs one of a few shards to answer a lookup. It does not need them all,
+// ProbeShards needs one of a few shards to answer a lookup. It does not need them all,
 // since a single stopped shard would then take every gateway out of service.
-func (s *Service) probeShards(ctx context.Context) error {
+func (s *Service) ProbeShards(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	errs := make([]error, min(s.meta.Shards(), probedShards))

@@ -13,7 +13,6 @@ import (
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
-	"fernhill.example/quarry/internal/storage/placement"
 )
 
 const (
@@ -30,22 +29,22 @@ var ErrCutOff = errors.New("the gateway reaches too few stores")
 
 var canWriteRoute = rpc.Route{Name: "gateway.can_write"}
 
-// reach is a round of pings, which ends once enough stores have answered for a write.
-type reach struct {
-	enough   chan struct{}
-	answered atomic.Bool
-}
+// reach is a round of pings. any is closed once a store has answered, and enough once those of a write have.
+type reach struct{ any, enough chan struct{} }
 
 // pingStores asks as many stores as a write needs, and the others if those are slow to answer. It goes on until ctx ends.
-func (c *Client) pingStores(ctx context.Context, stores []*roster.Node) *reach {
-	r, needed := &reach{enough: make(chan struct{})}, entry.Code(0).Width()
-	var writable atomic.Int32
+func (c *Client) pingStores(ctx context.Context, stores []*roster.Node) reach {
+	r, needed := reach{make(chan struct{}), make(chan struct{})}, entry.Code(0).Width()
+	var answered, writable atomic.Int32
 	ping := func(store *roster.Node) {
 		// On a full link a ping would be slow, and clients leave a gateway that is slow to say that it is ready.
 		if !c.up.HasHeard(store.Name, heardLately) && !c.down.HasHeard(store.Name, heardLately) && !c.stores.Ping(ctx, store.Target()) {
 			return
 		}
-		if r.answered.Store(true); store.TakesCopies() && int(writable.Add(1)) == needed {
+		if answered.Add(1) == 1 {
+			close(r.any)
+		}
+		if store.TakesCopies() && int(writable.Add(1)) == needed {
 			close(r.enough)
 		}
 	}
@@ -62,28 +61,32 @@ func (c *Client) pingStores(ctx context.Context, stores []*roster.Node) *reach {
 	return r
 }
 
-// CheckReach returns ErrCutOff if no store that is up answers before ctx ends, or if too few do for a write which another
-// gateway could make. Where no gateway can write, all should go on serving reads.
-func (c *Client) CheckReach(ctx context.Context) error {
+// CheckReads returns ErrCutOff if stores are up, and none answers before ctx ends.
+func (c *Client) CheckReads(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	stores := c.servingStores()
-	if len(stores) == 0 {
-		return nil
+	if stores := c.servingStores(); len(stores) > 0 && !c.rt.Wait(ctx, c.pingStores(ctx, stores).any, task.Forever) {
+		return ErrCutOff
 	}
-	takers := len(slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return !placement.TakesSlabs(n) }))
-	r, anyCouldWrite := c.pingStores(ctx, stores), takers >= entry.Code(0).Width()
-	const looks = 40
-	for began := c.rt.Elapsed(); !c.rt.Wait(ctx, r.enough, reachTime/looks); {
-		switch {
-		case ctx.Err() != nil:
-			return ErrCutOff
-		case !r.answered.Load() || anyCouldWrite && c.rt.Elapsed()-began < reachTime:
-		case !anyCouldWrite || !c.anotherCanWrite(ctx):
-			return nil
-		case !c.rt.Wait(ctx, r.enough, task.Forever):
-			return ErrCutOff
-		}
+	return nil
+}
+
+// CheckWrites also returns it if too few answer for a write that another gateway could make.
+// Where no gateway can write, all should go on serving reads.
+func (c *Client) CheckWrites(ctx context.Context) error {
+	stores := c.servingStores()
+	if len(slices.DeleteFunc(slices.Clone(stores), func(n *roster.Node) bool { return !n.TakesCopies() })) < entry.Code(0).Width() {
+		return c.CheckReads(ctx)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := c.pingStores(ctx, stores)
+	needed := r.enough
+	if !c.rt.Wait(ctx, r.enough, reachTime) && !c.anotherCanWrite(ctx) {
+		needed = r.any
+	}
+	if !c.rt.Wait(ctx, needed, task.Forever) {
+		return ErrCutOff
 	}
 	return nil
 }
@@ -109,12 +112,13 @@ func (c *Client) anotherCanWrite(ctx context.Context) bool {
 }
 
 // ServeReach lets other gateways compare their reach with that of this one, which has the given id.
-func (c *Client) ServeReach(mux rpc.Mux, gateway uint64) {
+// It says that it can write only if it also passes a probe of the metadata.
+func (c *Client) ServeReach(mux rpc.Mux, gateway uint64, probe func(context.Context) error) {
 	c.gateway = gateway
 	rpc.Handle(mux, canWriteRoute, func(ctx context.Context, request *CanWrite) (*CanWrite, error) {
 		ctx, cancel := c.rt.WithTimeout(ctx, reachTime)
 		defer cancel()
-		if !c.rt.Wait(ctx, c.pingStores(ctx, c.servingStores()).enough, task.Forever) {
+		if r := c.pingStores(ctx, c.servingStores()); probe(ctx) != nil || !c.rt.Wait(ctx, r.enough, task.Forever) {
 			return nil, ErrCutOff
 		}
 		return request, nil
