@@ -14,8 +14,8 @@ const (
 	// A check that has taken overdueTrips usual round trips, and longestRound besides, has probably been lost. Under a load the
 	// next check's answer serves for it too. Otherwise its proposals leave, and the host asks until it is answered.
 	overdueTrips = 4
-	// shortestTrip is where the estimate of a round trip starts.
-	shortestTrip = 500 * time.Microsecond
+	// The estimate of a round trip starts at shortestTrip. It ends at longestTrip, as after a silence many late answers come at once.
+	shortestTrip, longestTrip = 500 * time.Microsecond, noticeLife / overdueTrips
 )
 
 // timeCheck is one question to the followers.
@@ -74,7 +74,7 @@ func (r *Rounds[R]) askAndUnlock() {
 		return
 	}
 	number := r.config.CheckTime(check.groups, func() {
-		r.checks.trip.Note(r.rt.Elapsed() - askedAt)
+		r.checks.trip.Note(min(r.rt.Elapsed()-askedAt, longestTrip))
 		r.mu.Lock()
 		check.answered = true
 		r.advanceAndUnlock()

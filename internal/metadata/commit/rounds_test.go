@@ -197,6 +197,22 @@ func TestManyReadsShareRoundsEvenIfEachRoundHasFew(t *testing.T) {
 	}
 }
 
+func TestAfterASilenceALostCheckIsStillGivenUpSoon(t *testing.T) {
+	play(t, 1, 0, func(s *stage) {
+		s.trip, s.jitter = 10*time.Second, time.Second
+		for range testBeats { // All their answers come late, and together.
+			s.rounds.Announce(0, []uint32{0}, 0)
+		}
+		s.sleep(2 * s.trip)
+		s.trip, s.mishap, s.requests = 0, 1, 1
+		s.rounds.Add([]Proposal[*request]{{Request: &request{cameAt: s.rt.Elapsed()}, Dated: true}})
+		if s.sleep(2 * noticeLife); s.proposed == 0 {
+			t.Error("it still waits for its check")
+		}
+		s.longestWait = 0 // It may be longer than usual.
+	})
+}
+
 func TestWhateverIsLostEachProposalLeavesOnceSoonAndWithALaterCheck(t *testing.T) {
 	for seed := range uint64(20) {
 		play(t, seed, 0.02*float64(seed+1), func(s *stage) {
