@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"fernhill.example/quarry/internal/base/config"
+	"fernhill.example/quarry/internal/base/domain"
 	"fernhill.example/quarry/internal/base/rpc"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/metadata/roster"
@@ -127,7 +128,21 @@ func (v *vetting) storesToAsk(known *roster.Roster) []*roster.Node {
 		turn[n] = (turn[n] + int(first)) % inRack[n.Rack]
 	}
 	slices.SortStableFunc(stores, func(a, b *roster.Node) int { return cmp.Compare(turn[a], turn[b]) })
-	return stores[:min(len(stores), storesPolled)]
+	return acrossZones(stores)[:min(len(stores), storesPolled)]
+}
+
+// acrossZones takes from each zone in turn, so that most of the first few answer without any one. With fewer than three zones, no order does that.
+func acrossZones(stores []*roster.Node) []*roster.Node {
+	turn, inZone := map[*roster.Node]int{}, map[string]int{}
+	for _, n := range stores {
+		zone := n.Path()[domain.Zone]
+		turn[n] = inZone[zone]
+		inZone[zone]++
+	}
+	if len(inZone) >= 3 {
+		slices.SortStableFunc(stores, func(a, b *roster.Node) int { return cmp.Compare(turn[a], turn[b]) })
+	}
+	return stores
 }
 
 func (v voice) accusesAny(others []voice) bool {
