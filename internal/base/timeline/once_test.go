@@ -74,3 +74,12 @@ func TestAnUnknownStampBridgesNoGap(t *testing.T) {
 		t.Errorf("the store has %v", got)
 	}
 }
+
+// The leader has found that the store's tail may be replaced, but its own entry in that place is another.
+func TestAStampDoesNotStandForAForksEntry(t *testing.T) {
+	own, told := stretch(2, 10, 100, 110), stretch(2, 10, 100, 111, 120)
+	update := &timeline.Update{Latest: told.Point, Entries: told.Entries, Checked: own.Point, CheckedTail: own.Tail()}
+	if got := own.Take(update.WithoutBytesUpTo(11)); !got.Equal(own) || !own.Take(update).Equal(told) {
+		t.Errorf("the store has %v", got)
+	}
+}
