@@ -166,6 +166,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [measuring the rebuilt paths](rebuilding-the-paths.md), and [their last figures](the-rounds-last-figures.md)
 - [an append in four round trips](four-round-trips.md)
 - [the check of the time, and the waits for company](the-check-of-the-time.md)
+- [what a leader sends](a-leaders-bytes.md)
 
 ## Operating it
 
