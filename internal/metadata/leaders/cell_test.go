@@ -36,6 +36,7 @@ type node struct {
 	stuck, cutOff bool
 	callTime      time.Duration
 	longWaits     float64
+	lateCommits   int
 	told          []leaders.Node
 }
 
@@ -82,6 +83,7 @@ func (c *cell) run(lasts time.Duration) {
 
 func (c *cell) measure(n *node) leaders.Measurements {
 	m := leaders.Measurements{Now: c.now, Self: n.own, Loaded: c.load > 0, Stuck: n.stuck, CutOff: n.cutOff, Bytes: c.load, CallTime: n.callTime, LongWaits: n.longWaits}
+	m.Commits, m.LateCommits = 50, n.lateCommits
 	if c.load > 0 {
 		m.Entries = uint64(c.now / ms)
 	}

@@ -8,6 +8,7 @@
 // A leader is sick if its machine stands still, its disk is slow or hangs, its link is slow, or it cannot reach the
 // stores that a peer reaches. Every node measures these in the same way, whether it leads or not, and a leader is
 // sick only while it is several times worse than most of its peers. So nobody moves if all are slow.
+// Under a light load it is also sick if its clients often find it later than other leaders, which takes longer to show.
 //
 // A sick leader hands its groups over within three seconds, and then rests: for a minute, and twice as long each
 // further time. A resting node is handed a group only by a sick leader that has no better choice.

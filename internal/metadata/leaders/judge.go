@@ -22,6 +22,7 @@ const (
 	Stutters Reason = "its machine stands still more than its peers'"
 	SlowDisk Reason = "its disk is slower than its peers'"
 	SlowLink Reason = "its link is slower than its peers'"
+	Blamed   Reason = "its clients find it later than other leaders"
 	Stuck    Reason = "its disk does not answer"
 	CutOff   Reason = "it cannot reach the stores, and a peer can"
 	Damaged  Reason = "its replica is damaged"
@@ -62,6 +63,7 @@ type Judge struct {
 	// stuckUntil ends the rest that follows a hung disk.
 	stuckUntil time.Duration
 	load       load
+	complaints complaints
 	placedAt   time.Duration
 }
 
@@ -78,6 +80,7 @@ func (j *Judge) Decide(m Measurements) (v Verdict) {
 	if due {
 		j.placedAt = m.Now
 		j.load.check(m, !v.StandsOut)
+		j.complaints.check(m, !j.load.stance(m.Now).Busy && !isBusy(m.Peers) && !j.allStall(m.Peers))
 	}
 	v.Stance = j.load.stance(m.Now)
 	self := m.Self
@@ -92,7 +95,7 @@ func (j *Judge) Decide(m Measurements) (v Verdict) {
 	v.Moves = p.moves(v.Sickness, due)
 	if m.Stuck {
 		j.stuckUntil = m.Now + firstRest
-	} else if v.Measured > 0 && m.Loaded && len(v.Moves) > 0 {
+	} else if (v.Measured > 0 && m.Loaded || v.Sickness == Blamed) && len(v.Moves) > 0 {
 		j.rest.Begin(m.Now)
 	}
 	v.Rests = m.Now < j.stuckUntil || j.rest.Lasts(m.Now)

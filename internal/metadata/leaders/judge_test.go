@@ -95,6 +95,31 @@ func TestALeaderThatIsBusierThanItsFollowersIsNotSick(t *testing.T) {
 	want(t, c, time.Minute)
 }
 
+func TestClientsAreHeededOnlyIfTheirComplaintsLastInACalmCell(t *testing.T) {
+	t.Parallel()
+	c := newCell(3)
+	c.load, c.nodes[0].lateCommits = 0, 5
+	want(t, c, 2*time.Second)
+	c.nodes[0].lateCommits = 0
+	want(t, c, 10*time.Second)
+	c.nodes[0].lateCommits = 5
+	want(t, c, 5*time.Second, leaders.Blamed)
+	c.nodes[0].lateCommits = 0
+	want(t, c, 55*time.Second)
+	want(t, c, 10*time.Second, leaders.Preferred)
+
+	for _, n := range c.nodes {
+		n.own.Stalled = time.Second
+	}
+	want(t, c, 5*time.Second)
+	c.nodes[0].lateCommits = 5
+	want(t, c, time.Minute)
+
+	c = gathered(t, 3)
+	c.soleLeader().lateCommits = 5
+	want(t, c, time.Minute)
+}
+
 func TestShardsSpreadOnlyIfCommitsAreLateForWantOfCPU(t *testing.T) {
 	t.Parallel()
 	for name, s := range map[string]struct {

@@ -50,9 +50,11 @@ func isCrowded(nodes []Node) bool {
 	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Crowded })
 }
 
-func gathers(nodes []Node) bool {
-	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Busy }) && !isCrowded(nodes)
+func isBusy(nodes []Node) bool {
+	return slices.ContainsFunc(nodes, func(n Node) bool { return n.Busy })
 }
+
+func gathers(nodes []Node) bool { return isBusy(nodes) && !isCrowded(nodes) }
 
 // lasts counts a check, and reports whether the condition has held for enough of them.
 func lasts(checks *int, holds bool) bool {

@@ -23,6 +23,8 @@ type Measurements struct {
 	Bytes float64
 	// LongWaits is the share of its goroutines that have waited long for a thread in the last second.
 	LongWaits float64
+	// Commits counts the proposals that it has had in the last second, and LateCommits those that their senders have called late.
+	Commits, LateCommits int
 	// CallTime is how long its clients' commits have taken in the last second, on average.
 	CallTime time.Duration
 }

@@ -103,6 +103,12 @@ func (j *Judge) bound(i int, others []Node) time.Duration {
 	return max(s.harmless, slowFactor*max(medianVoter(others, s.of), usual), min(2*peak, s.plain))
 }
 
+// allStall reports whether stalls are usual even for the best of some nodes.
+func (j *Judge) allStall(nodes []Node) bool {
+	const stalls = 0 // among the symptoms
+	return !slices.ContainsFunc(nodes, func(n Node) bool { return j.histories[n.ID].usual[stalls] <= symptoms()[stalls].harmless })
+}
+
 // medianVoter returns the median of a measure over some nodes and one more, which is worse than all of them.
 func medianVoter(others []Node, measure func(*Node) time.Duration) time.Duration {
 	if len(others) == 0 {
@@ -127,6 +133,9 @@ func (j *Judge) examine(m Measurements, v *Verdict) {
 		if measured, bound := s.of(&m.Self), j.bound(i, m.Peers); found.Sickness == "" && measured-wakesInAMeasure*j.strain > bound {
 			found = Verdict{Sickness: s.reason, Measured: measured, Bound: bound + wakesInAMeasure*j.strain}
 		}
+	}
+	if found.Sickness == "" && m.Now < j.complaints.blamedUntil {
+		found.Sickness = Blamed
 	}
 	if m.Stuck {
 		found = Verdict{Sickness: Stuck}

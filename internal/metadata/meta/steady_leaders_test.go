@@ -171,6 +171,16 @@ func TestEachLeaderInTurnGoesWithinThreeSecondsOfItsSickness(t *testing.T) {
 	}
 }
 
+func TestALeaderThatOnlyItsClientsFindSlowHandsOver(t *testing.T) {
+	t.Parallel()
+	rig.Play(t, threeShards, func(c *rig.Cluster) {
+		defer keepAppending(c, 30*time.Millisecond)()
+		c.Sleep(5 * time.Second)
+		c.DelayBetween("gateway-1", "meta-2", 10*time.Millisecond)
+		c.Until("meta-2 to lead nothing", 20*time.Second, func() bool { c.Sleep(time.Second); return leadsNothing(c, "meta-2") })
+	})
+}
+
 func TestALeaderStaysWhileNobodyReachesTheStores(t *testing.T) {
 	t.Parallel()
 	rig.Play(t, threeShards, func(c *rig.Cluster) {

@@ -37,7 +37,8 @@ func (h *Host) judgeLeaders(leads, stuck bool) {
 	}
 	doubt, last := h.reach.unanswered(now), h.vitals.sample
 	m := leaders.Measurements{
-		Now: now, Loaded: last.loaded, Bytes: last.bytes, LongWaits: last.waitShare, CallTime: last.callTime, Stuck: stuck, CutOff: doubt >= cutOffAfter,
+		Now: now, Loaded: last.loaded, Bytes: last.bytes, LongWaits: last.waitShare, CallTime: last.callTime,
+		Commits: last.commits, LateCommits: last.lateCommits, Stuck: stuck, CutOff: doubt >= cutOffAfter,
 	}
 	h.probePanel(leads, now)
 	if stuck || m.CutOff {

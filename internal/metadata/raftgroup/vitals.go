@@ -31,7 +31,7 @@ const (
 
 type vitals struct {
 	// These count what has happened since the last sample.
-	writes, bytes, calls, callTime atomic.Int64
+	writes, bytes, calls, callTime, commits, lateCommits atomic.Int64
 	// stalled is a copy for the answers.
 	stalled        atomic.Int64
 	alertUntilTick atomic.Int64
@@ -56,6 +56,7 @@ type heardVitals struct {
 type sample struct {
 	loaded                  bool
 	cores, bytes, waitShare float64
+	commits, lateCommits    int
 	callTime                time.Duration
 	// The counters stood so at its end.
 	at, cpu          time.Duration
@@ -66,6 +67,13 @@ type sample struct {
 func (h *Host) NoteCall(took time.Duration) {
 	h.vitals.callTime.Add(int64(took))
 	h.vitals.calls.Add(1)
+}
+
+// NoteCommit counts a client's proposal, and the earlier ones that it has found late.
+func (h *Host) NoteCommit(late uint32) {
+	if h.vitals.commits.Add(1); late > 0 {
+		h.vitals.lateCommits.Add(int64(late))
+	}
 }
 
 // noteWrite takes in a group commit that has just ended.
@@ -84,6 +92,7 @@ func (h *Host) noteWrite(records []*Record, now time.Duration) {
 func (h *Host) takeSample() {
 	v, last, next := &h.vitals, h.vitals.sample, sample{at: h.rt.Elapsed(), cpu: h.rt.CPUTime()}
 	next.waits, next.longWaits = h.rt.ThreadWaits()
+	next.commits, next.lateCommits = int(v.commits.Swap(0)), int(v.lateCommits.Swap(0))
 	writes := v.writes.Swap(0)
 	next.loaded = writes >= oldLoadedWrites || writes >= loadedWrites && h.tellsVitals()
 	next.waitShare = float64(next.longWaits-last.longWaits) / float64(max(next.waits-last.waits, 1))
