@@ -2021,3 +2021,8 @@ A second model read the changes to five test files of `internal/backup`, and **a
 
 Seed 1 of `TestCells` failed on a new schedule. The copy had a panel in the middle of its change, and only the former members were cut off. So three new members heard of changes after the copy that no client had.
 The copy went on without them, and stopped when they returned. `docs/guarantees.md` has that case, and its remedy. The operator now runs `quarry recover` if a group stops after such a copy, and after no other. The checkers allow no loss.
+
+## One judge of who leads: not yet checked
+
+- `TestShardsLeaveASoleLeaderBehindASlowLink` wanted the shards spread within ten seconds, which left the slow node its share. It now wants that node to lead nothing after three, and appends to be quicker than its link.
+- The five tests of `meta/leaders_test.go` went with the functions that they called. Package `leaders` has their rules, but for two that are gone: that only a quarter of the nodes may rest, and that a peak shields only one node of three. It now shields all.

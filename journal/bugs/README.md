@@ -293,11 +293,14 @@
 - [A store's objection to a replica that only lagged had lasting effects](lagging-replica-is-taken-for-an-old-one.md)
 - [A stopped shard whose last replica lags kept whole shards from restarting](lagging-replica-stops-other-shards.md)
 - [The last founder that was revived elsewhere knew no live address](last-revived-founder-cannot-find-its-cluster.md)
+- [A leader that was cut off from the stores stopped its shards for six seconds](leader-cut-off-from-the-stores-stalls-for-seconds.md)
 - [A leader that no gateway reached stopped its shards](leader-out-of-the-gateways-reach.md)
+- [Leaders kept moving on machines that were equally busy, or far apart](leaders-move-on-equally-busy-machines.md)
 - [A leaving leader kept trying a successor whose disk hung](leaving-leader-retries-a-hung-successor.md)
 - [The log that a leader kept for a slow replica outgrew its cgroup](log-kept-for-a-slow-replica-outgrows-the-cgroup.md)
 - [The status showed a negative number of bytes](logical-bytes-overflow.md)
 - [The commit of a very long body was refused while many other shards were down](long-commit-lists-excluded-shards.md)
+- [A leader that lost packets kept its shards](lossy-leader-keeps-its-shards.md)
 - [A made-up id ended every leader of a shard](made-up-id-ends-meta-nodes.md)
 - [A sound node is taken for down while the root group moves](moving-root-takes-nodes-for-down.md)
 - [A leader that had once failed to reach an objecting store never asked it again](objecting-store-is-not-asked-again.md)
@@ -310,6 +313,7 @@
 - [A quota forgot the bytes of a stopped shard](quota-forgets-a-stopped-shard.md)
 - [One rack had most replicas, and the status said healthy](rack-majority-without-a-refused-drain.md)
 - [A reclaim was done while another shard held the deleted bytes](reclaim-is-done-while-a-shard-holds-the-bytes.md)
+- [A node that had recovered kept a sick leader in place](recovered-node-keeps-a-sick-leader-in-place.md)
 - [A removed meta node kept its power over nodes that had missed its removal](removed-meta-node-captures-new-nodes.md)
 - [A removed meta node's key still seals objections (open)](removed-meta-node-seals-objections.md)
 - [Two removed meta nodes can vouch for each other (open for three, and for a single replica)](removed-meta-nodes-vouch-for-each-other.md)

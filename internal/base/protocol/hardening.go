@@ -9,6 +9,9 @@ const SentFingerprints = Hardening
 // ComparedReach lets a gateway that reaches too few stores for a write ask the others whether they do, before it says that it is not ready.
 const ComparedReach = Hardening
 
+// SharedVitals has a meta node under load send its measures of itself to its peers, for the choice of leaders.
+const SharedVitals = Hardening
+
 // SharedScans has a gateway name the access key of each long layout that it reads, so that a meta node can share its views between keys.
 const SharedScans = Hardening
 
