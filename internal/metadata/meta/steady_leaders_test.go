@@ -70,7 +70,7 @@ func TestLeadersStayOnMachinesThatAreEquallyJittery(t *testing.T) {
 				forEachNode(metas, func(name string) { c.Processes[name].SetStepCost(100 * time.Microsecond) })
 				defer keepAppending(c, 10*time.Millisecond)()
 				defer keepWithholding(c, metas...)()
-				wantNoMoves(c, time.Minute)
+				wantNoMoves(c, 90*time.Second)
 			})
 		})
 	}
