@@ -87,8 +87,9 @@ type account struct {
 	// writes counts those that it has in the Limit's Shedder, if there is one.
 	writes int
 	// asked counts those that it has lately offered there, and greedy says that they are more than its share (shares.go).
-	asked  int
-	greedy bool
+	// It floods if they are also half as many as any key's.
+	asked          int
+	greedy, floods bool
 }
 
 // NewLimit returns a Limit of which nothing is held.

@@ -6,8 +6,8 @@ const (
 	// So many writes may always be in flight, and so many requests, however large. None is refused while fewer than
 	// sparedRequests are in flight or wait. So clients that have few connections, and wait for their answers, are only slowed down.
 	leastLimit, leastRequests, sparedRequests = 1024, 8, 32
-	// longestBacklog is how long requests may wait unread in an overload. A refusal takes that long too.
-	longestBacklog = 10 * time.Millisecond
+	// longestBacklog is how long requests may wait unread in an overload, as a share of a late write's time. A refusal takes that long too.
+	longestBacklog = 0.4
 	// The limit is lifted when it has held nothing back for liftAfter, or for slowFactor times as long as writes take.
 	liftAfter = 250 * time.Millisecond
 	// The rate at which writes are served is averaged over servedTime, or over so many usual latencies if that is longer.
@@ -63,7 +63,7 @@ func (o *overload) sheds(now time.Duration) bool {
 
 // backlogged reports whether the requests that wait unread need the CPU that one more write would take.
 func (o *overload) backlogged(now time.Duration) bool {
-	return o.backlogWait > longestBacklog && o.backlog+o.requests >= leastLimit && !o.assured.due(now)
+	return o.backlogWait > scaled(o.usual.late(), longestBacklog) && o.backlog+o.requests >= leastLimit && !o.assured.due(now)
 }
 
 func (o *overload) begin(now time.Duration, writes int) {

@@ -1,7 +1,9 @@
 package flow
 
-// fadeShares is by which part the counts of what keys have asked for fall after each sample. They halve in half a second.
-const fadeShares = 16
+import "slices"
+
+// fadeShares is by which part the counts of what keys have asked for fall after each sample. They halve in a quarter of a second.
+const fadeShares = 8
 
 func faded(count int) int { return count - (count+fadeShares-1)/fadeShares }
 
@@ -13,10 +15,11 @@ func (s *Shedder) findGreedy() {
 	for _, a := range l.accounts {
 		s.askers = append(s.askers, a)
 	}
-	share := fairShare(s.askers, s.admitted)
+	most := slices.MaxFunc(s.askers, func(a, b *account) int { return a.asked - b.asked }).asked
+	share := min(fairShare(s.askers, s.admitted), most)
 	s.admitted = faded(s.admitted)
 	for _, a := range s.askers {
-		a.greedy, a.asked = a.asked > 0 && a.asked >= share, faded(a.asked)
+		a.greedy, a.floods, a.asked = a.asked > 0 && a.asked >= share, a.asked >= most/2, faded(a.asked)
 		l.forgetIfIdle(a)
 	}
 }
@@ -24,16 +27,16 @@ func (s *Shedder) findGreedy() {
 // fairShare is what each of the keys that ask for most would get, if the others got all that they ask for.
 func fairShare(askers []*account, total int) int {
 	for share := 0; ; {
-		left, wanting, most := total, 0, 0
+		left, wanting := total, 0
 		for _, a := range askers {
-			if most = max(most, a.asked); a.asked <= share {
+			if a.asked <= share {
 				left -= a.asked
 			} else {
 				wanting++
 			}
 		}
 		if wanting == 0 || left/wanting <= share {
-			return min(share, most)
+			return share
 		}
 		share = left / wanting
 	}

@@ -19,7 +19,7 @@ func (o *overload) surges() bool { return o.usual.credit+leastLimit < float64(o.
 // watchForSurge learns what is usual from a sample, or imposes the limit.
 func (o *overload) watchForSurge(now time.Duration, s sample, keys int) {
 	many := o.inFlight > inFlightAt(s.rate(), o.usual.slow()) && o.requests >= sparedRequests
-	slow, unread := s.slow > s.ended/2, s.backlogWait() > targetLatency && o.backlog+o.requests >= leastLimit
+	slow, unread := s.slow > s.ended/2, s.backlogWait() > o.usual.late() && o.backlog+o.requests >= leastLimit
 	// If only one of the first two holds, few requests are slow, or some are stuck on a shard that is down while the others pass.
 	if many && slow || unread {
 		o.surge.stood += s.awake()

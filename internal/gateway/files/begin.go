@@ -160,7 +160,7 @@ func (a *Begun) Retry() (_ *catalog.Info, err error) {
 
 // Sheds refuses a small write of this length during an overload, so that an API need spend nothing on it.
 func (s *Service) Sheds(caller *keyring.Key, length int64) bool {
-	return length > 0 && length <= appends.SmallBytes && s.smallWrites.Sheds(caller.FlowKey(), 1)
+	return length > 0 && length <= appends.SmallBytes && s.smallWrites.Sheds(caller.FlowKey())
 }
 
 // NoteBacklog tells the admission of small writes what waits for Begin. See flow.Shedder.
