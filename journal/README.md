@@ -147,7 +147,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [scaling before cells](scaling-before-cells.md)
 - [rehearsing the run on 400 stores](large-run.md), and [the run itself](four-hundred-stores.md)
 - [one cell on separate machines](one-cell.md), and [400 stores with the rebuilt paths](four-hundred-stores-again.md); [the figures before those](scaling-before-the-rebuild.md)
-- [what a hedged write costs](detours.md)
+- [what a hedged write costs](detours.md), and [full links](full-links.md)
 - [stores that are late: standby slabs, or the first three of four](late-stores.md)
 - [one ordered writer](one-ordered-writer.md)
 - [what an idle cluster costs](idle-cost.md)

@@ -275,6 +275,7 @@
 - [A dead writer's slab was not repaired while any shard was down](dead-writers-slab-waits-for-every-shard.md)
 - [One key's long conditions made other keys' writes fail](delete-conditions-stall-shard.md)
 - [A removed meta node could drop the others from a roster, or end a node](delta-drops-meta-nodes.md)
+- [A gateway kept to the one follower that could not reach the leader](detour-keeps-to-a-follower-that-cannot-forward.md)
 - [A drain could leave three of five replicas to one rack](drain-gives-one-rack-the-majority.md)
 - [Without the root group, listings of a due file stopped other buckets](due-file-blocks-other-buckets-without-the-root-group.md)
 - [A meta node on an empty folder stood in for the last one that had a write](empty-voter-outvotes-a-saved-write.md)
@@ -395,6 +396,7 @@
 - [A recovery of only some shards leaves files without names](partial-recovery-leaves-nameless-files.md)
 - [After a recovery, the newest point lacks a lost file](point-after-a-recovery-lacks-the-last-good-version.md)
 - [`quarry recover` was refused when only some groups were outdated](recover-is-refused-for-good.md)
+- [A recovered group went back to its read-only witnesses](recovered-group-goes-back-to-read-only-witnesses.md)
 - [A recovery lost the slabs that had moved to other stores since the copy](recovery-loses-slabs-that-have-moved.md)
 - [After a restart, groups waited for a store that had left their panel](restart-waits-for-a-replaced-witness.md)
 - [After a long pause of its virtual machine, `quarry append` stored a line twice and exited with 0](resumed-client-stores-a-line-twice.md)
@@ -419,6 +421,7 @@
 - [The sound frames of an extent with a lost frame got no new copies](damaged-extent-keeps-one-copy.md)
 - [An empty overwrite past the end did not grow the file](empty-overwrite-does-not-grow.md)
 - [`?repack` of a long file with a hot spot got 503](forced-repack-of-a-patched-file-gets-503.md)
+- [A gateway that reached no store stayed ready](haproxy-keeps-a-gateway-that-reaches-no-store.md)
 - [The status was healthy while many suspect slabs awaited their examination](healthy-with-a-backlog-of-suspects.md)
 - [Under TLS, a refusal that was held back left together with a reset](held-refusal-leaves-with-the-reset.md)
 - [The only real copy is waived on the word of two wrong folders](kept-copy-waived-for-a-down-store.md)
@@ -704,6 +707,7 @@
 - [A key for one bucket could stall the writes to any name](any-write-key-stalls-any-name.md)
 - [Two pipes into one file spliced their lines](append-from-buffered-pipes-splices-lines.md)
 - [A key that may only append could have caches hand a file to anyone](append-key-makes-a-file-cacheable.md)
+- [An append landed after its repeat had got 409](append-outlives-a-simultaneous-refusal.md)
 - [A write read its caller's buffer after it had returned](append-reads-a-returned-buffer.md)
 - [An append to an emptied object erased its tags, metadata and class](append-to-an-emptied-object-drops-its-tags.md)
 - [A pipeline that had to wait was dated to its connection's idle time](backlogged-pipeline-is-dated-to-its-idle-time.md)
@@ -765,6 +769,7 @@
 - [`ListFolder` failed on a folder with a long name](long-folder-name-breaks-a-listing.md)
 - [A long piped put failed if it picked a frozen gateway](long-piped-put-fails-beside-a-frozen-gateway.md)
 - [Many keys together can fill one of a gateway's limits](many-keys-fill-a-limit.md)
+- [With many large puts at once, almost none succeeded](many-large-puts-all-time-out.md)
 - [A missed `existing` deleted files that were renamed under it later](missed-existing-deletes-files-renamed-later.md)
 - [A missed `existing` deleted appends that were acknowledged later](missed-existing-deletes-later-appends.md)
 - [A new checksum undid a change of metadata](new-checksum-undoes-a-change-of-metadata.md)

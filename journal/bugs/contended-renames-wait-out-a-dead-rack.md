@@ -68,3 +68,16 @@ The test ran twice more with 80 to 240 ms added to each `fdatasync`, on four bus
 In the first, the median delete took 1.1 s, the median rename 6 s and the median link 11 s. By reading, that outgrows three fixed times. A transaction first asks for 2 s, after which any rival may abort it.
 A barrier lasts 4 s at most, which is less than one attempt. And the test's client hangs up after 5 s, whereupon its next request has forgotten how long the last one needed.
 Those times are unchanged, so slower disks will bring this back, and the second row is one run. The next thing to try is that a gateway derives the first two from what its commits have lately taken.
+
+## Since both times follow the commits
+
+[A later fix](often-replaced-name-starves-its-links.md) derives them from the usual commit. Three simulated clients then renamed, linked, deleted and wrote three names through two gateways, 180 times, with two seeds for each row:
+
+| each fsync | a commit | the mean write | the longest | failed |
+|---|---|---|---|---|
+| 10 to 30 ms | 0.04 s | 0.3 s | 2.1 s | none |
+| 80 to 240 ms | 0.3 s | 2.6 s | 15.5 s | none |
+| 240 to 720 ms | 0.9 s | 8 s | 33 s | none |
+| 0.5 to 1.5 s | 3 s | 20 s | 94 s | many |
+
+So the longest stays at 30 to 65 commits, and no fixed time shows. In the last row most failures were of shards that had lost their panels. These clients never hang up, and no real cluster was run.

@@ -2,6 +2,7 @@
 // Breakers are circuit breakers, for peers that fail or do not answer. Outliers is latency
 // outlier detection, for leaders that answer later than the others. Both only send calls
 // elsewhere: a wrong verdict costs time, and never a right answer. SyncTimes is a node's measure of its own disk.
+// A Link tells a slow peer from a full link, and keeps that from overflowing.
 package health
 
 import (

@@ -13,8 +13,9 @@
 //   - A store is slow or down. If a store fails, or takes longer than 40 ms (more for a large batch, and up to 250 ms
 //     if all stores seem slow), any write is hedged, to a new slab if need be. The abandoned slab needs no recovery
 //     protocol: it had a single writer, so its copies are equal up to the last acknowledged chunk, and no commit
-//     names anything beyond that. If the gateway's own link is full, a large write or read is hedged only once it has
-//     had three times the share of the link that it needs.
+//     names anything beyond that.
+//   - The links are full. Large writes and reads then take turns, and are neither hedged nor timed out for the
+//     time that their bytes need (health.Link).
 //
 // # Reads
 //
