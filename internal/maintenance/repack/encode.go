@@ -1,15 +1,18 @@
 package repack
 
 import (
+	"context"
+
 	"fernhill.example/quarry/internal/base/entry"
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 	"fernhill.example/quarry/internal/base/timeindex"
 	"fernhill.example/quarry/internal/storage/chunks"
 	"fernhill.example/quarry/internal/storage/codec"
 )
 
-// encodesAtOnce bounds the cores that one round takes.
-const encodesAtOnce = 4
+// encodesAtOnce bounds the cores that one round takes, and mostEncodes the encoders and indexers that all rounds have in memory.
+const encodesAtOnce, mostEncodes = 4, 32
 
 // output is one new chunk of a swap, before it has a place.
 type output struct {
@@ -44,6 +47,8 @@ func (r *Repacker) encode(swaps []*swap) {
 		outputs = append(outputs, s.outputs...)
 	}
 	task.Each(r.rt, len(outputs), encodesAtOnce, func(i int) {
+		turn, _ := r.encodes.Acquire(context.Background(), flow.NoKey, 1) // Only its context could end the wait.
+		defer turn.Release()
 		o := outputs[i]
 		defer o.date()
 		defer o.indexLines()

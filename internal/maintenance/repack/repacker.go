@@ -35,6 +35,7 @@ type Repacker struct {
 	memory  Memory
 	// rounds and windows count bytes of that.
 	rounds, windows *flow.Limit
+	encodes         *flow.Limit
 	// reserves is held by the one shard that is being served in a full cluster.
 	reserves *flow.Limit
 	// requested shares the repacks that users ask for between their keys.
@@ -56,6 +57,6 @@ func New(rt task.Runtime, metadata *meta.Client, session *lease.Session, data *c
 		lostAt: lostAt, memory: memory, windows: flow.NewSemaphore(rt, memory.Windows),
 		rt: rt, meta: metadata, session: session, chunks: data.ForBulk(), logger: logger,
 		rounds: flow.NewSemaphore(rt, memory.Rounds), reserves: flow.NewSemaphore(rt, 1), throttle: newThrottle(rt, metadata.Shards()),
-		requested: flow.NewSemaphore(rt, requestedAtOnce),
+		requested: flow.NewSemaphore(rt, requestedAtOnce), encodes: flow.NewSemaphore(rt, mostEncodes),
 	}
 }

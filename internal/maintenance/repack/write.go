@@ -94,11 +94,13 @@ const freeingBatchBytes = 128 << 10
 
 // writeBatches writes in batches of about one full chunk.
 func (r *Repacker) writeBatches(ctx context.Context, shard uint32, slabWriter packWriter, swaps []*swap) error {
-	place, err := slabWriter.line.Acquire(ctx, flow.NoKey, 1)
-	if err != nil {
-		return err
+	if swaps[0].effort == Tiered { // Where somebody waits, each write's timeout must run meanwhile.
+		place, err := slabWriter.line.Acquire(ctx, flow.NoKey, 1)
+		if err != nil {
+			return err
+		}
+		defer place.Release()
 	}
-	defer place.Release()
 	var payloads [][]byte
 	var outputs []*output
 	for _, s := range swaps {
