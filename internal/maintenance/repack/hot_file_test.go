@@ -77,8 +77,9 @@ func TestAFileWhoseWindowsAreRepackedTogetherKeepsItsBytesAndSettles(t *testing.
 			const name = "default/log"
 			ctx, random := context.Background(), rand.New(rand.NewPCG(seed, 0))
 			var model []byte
-			grow := func(count int) {
-				appends, length := make([]files.Append, count), []int{3, 40, 700}[random.IntN(3)]
+			anyLength := func() int { return []int{3, 40, 700}[random.IntN(3)] }
+			grow := func(count, length int) {
+				appends := make([]files.Append, count)
 				for i := range appends {
 					appends[i] = files.Append{Name: name, Data: bytes.Repeat([]byte{byte(random.Uint32())}, length)}
 					model = append(model, appends[i].Data...)
@@ -89,8 +90,9 @@ func TestAFileWhoseWindowsAreRepackedTogetherKeepsItsBytesAndSettles(t *testing.
 			}
 			c.Must(c.Repacker.Pause(ctx))
 			for range 20 {
-				grow(1024)
+				grow(1024, anyLength())
 			}
+			grow(1024, 3000) // Small extents may gather only behind the last large one.
 			c.DelayFrom("repacker-1", 30*time.Millisecond)
 			c.Must(c.Repacker.Resume(ctx))
 			for range 12 {
@@ -99,14 +101,15 @@ func TestAFileWhoseWindowsAreRepackedTogetherKeepsItsBytesAndSettles(t *testing.
 					model[at]++
 					c.Must(c.Write(catalog.Verb_VERB_OVERWRITE, name, int64(at), model[at:at+1]))
 				}
-				grow(1 + random.IntN(1024))
+				grow(1+random.IntN(1024), anyLength())
 			}
 			c.Until("an empty backlog", 3*time.Minute, func() bool { return c.Inspector.Status(ctx).Repack.BacklogFiles == 0 })
 			extents := c.Extents(name)
 			c.Check(bytes.Equal(c.Read(name), model), "seed %d: the bytes differ", seed)
 			c.Check(!slices.ContainsFunc(extents, func(x *entry.Extent) bool { return x.Chunk.Staged }), "seed %d: an extent is still staged", seed)
-			for i := 1; i < len(extents)-20; i++ { // Small extents may gather at the end.
-				c.Check(max(extents[i-1].Length, extents[i].Length) >= catalog.LargeExtent, "seed %d: extents %d and %d are both small", seed, i-1, i)
+			isLarge := func(x *entry.Extent) bool { return x.Length >= catalog.LargeExtent }
+			for i := 1; slices.ContainsFunc(extents[i:], isLarge); i++ {
+				c.Check(isLarge(extents[i-1]) || isLarge(extents[i]), "seed %d: extents %d and %d are both small", seed, i-1, i)
 			}
 			c.Check(len(extents) <= 21+len(model)>>20, "seed %d: %d extents for %d bytes", seed, len(extents), len(model))
 		})
