@@ -35,7 +35,6 @@ type node struct {
 	own           leaders.Node
 	stuck, cutOff bool
 	callTime      time.Duration
-	longWaits     float64
 	lateCommits   int
 	told          []leaders.Node
 }
@@ -82,14 +81,14 @@ func (c *cell) run(lasts time.Duration) {
 }
 
 func (c *cell) measure(n *node) leaders.Measurements {
-	m := leaders.Measurements{Now: c.now, Self: n.own, Loaded: c.load > 0, Stuck: n.stuck, CutOff: n.cutOff, Bytes: c.load, CallTime: n.callTime, LongWaits: n.longWaits}
+	m := leaders.Measurements{Now: c.now, Self: n.own, Loaded: c.load > 0, Stuck: n.stuck, CutOff: n.cutOff, Bytes: c.load, CallTime: n.callTime}
 	m.Commits, m.LateCommits = 50, n.lateCommits
 	if c.load > 0 {
 		m.Entries = uint64(c.now / ms)
 	}
 	wanted := c.load / fullLoad * (1 + 2*float64(c.leads(n.own.ID))/float64(len(c.leaders))) / 3
 	if m.Self.Cores, m.Self.ReachesPanel = min(wanted, 1), !n.cutOff; wanted > 1 {
-		m.LongWaits, m.CallTime, m.Bytes = 0.8, 200*ms, c.load/wanted
+		m.Self.LongWaits, m.CallTime, m.Bytes = 0.8, 200*ms, c.load/wanted
 		m.Self.WakeDelay, m.Self.LogTime, m.Self.Trip = 15*ms, m.Self.LogTime+100*ms, m.Self.Trip+20*ms
 	}
 	var able []uint64

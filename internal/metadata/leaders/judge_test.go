@@ -138,11 +138,21 @@ func TestShardsSpreadOnlyIfCommitsAreLateForWantOfCPU(t *testing.T) {
 		for _, n := range c.nodes {
 			n.own.LogTime = s.followersLog
 		}
-		c.soleLeader().callTime, c.soleLeader().longWaits = s.callTime, s.longWaits
+		c.soleLeader().callTime, c.soleLeader().own.LongWaits = s.callTime, s.longWaits
 		if c.run(10 * time.Second); (c.soleLeader() == nil) != s.spreads {
 			t.Errorf("%s: the leaders are %v", name, c.leaders)
 		}
 	}
+}
+
+func TestShardsStayGatheredWhereAllAreStarvedAlike(t *testing.T) {
+	t.Parallel()
+	c := gathered(t, 5)
+	for _, n := range c.nodes {
+		n.own.LongWaits = 0.5
+	}
+	c.soleLeader().callTime, c.soleLeader().own.LongWaits = 300*ms, 0.6
+	want(t, c, time.Minute)
 }
 
 func TestACellRemembersTheLoadThatWasTooMuchForOneLeader(t *testing.T) {

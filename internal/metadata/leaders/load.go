@@ -16,6 +16,8 @@ const (
 	promptCall = 20 * time.Millisecond
 	// A node lacks CPU from someWaits on. A busy host causes that now and then, so short of mostWaits commits must be later in proportion.
 	someWaits, mostWaits = 0.1, 0.5
+	// It must have moreWaits than its peers, too. If all are starved alike, more leaders only need more CPU.
+	moreWaits = 1.5
 	// A follower's stalls are taken to cost each commit this part of their sum.
 	stallsInAWindow = 100
 
@@ -92,7 +94,7 @@ func (l *load) check(m Measurements, well bool) {
 	}
 	if lasts(&l.fullChecks, m.Now < l.limitUntil && cores > share*l.limitCores*float64(measured) && m.Bytes > share*l.limitBytes) {
 		l.crowdedUntil = m.Now + staysSpread
-		if m.LongWaits > someWaits {
+		if m.Self.LongWaits > someWaits {
 			l.limitUntil = m.Now + limitLife
 		}
 	}
@@ -119,5 +121,6 @@ func fallsBehind(m Measurements) bool {
 	}
 	needed := medianVoter(m.Peers, func(n *Node) time.Duration { return n.LogTime + n.Trip + n.Stalled/stallsInAWindow })
 	lateness := float64(m.CallTime) / float64(max(promptCall, slowFactor*needed))
-	return 2*leads > len(m.Groups) && m.LongWaits > someWaits && lateness*min(m.LongWaits, mostWaits) > mostWaits
+	waits, peersWaits := m.Self.LongWaits, medianVoter(m.Peers, func(n *Node) float64 { return n.LongWaits })
+	return 2*leads > len(m.Groups) && waits > max(someWaits, moreWaits*peersWaits) && lateness*min(waits, mostWaits) > mostWaits
 }

@@ -21,8 +21,6 @@ type Measurements struct {
 	Entries uint64
 	// Bytes is how many its log has taken in the last second.
 	Bytes float64
-	// LongWaits is the share of its goroutines that have waited long for a thread in the last second.
-	LongWaits float64
 	// Commits counts the proposals that it has had in the last second, and LateCommits those that their senders have called late.
 	Commits, LateCommits int
 	// CallTime is how long its clients' commits have taken in the last second, on average.
@@ -41,6 +39,8 @@ type Node struct {
 	WakeDelay time.Duration
 	// Cores is how much CPU it uses.
 	Cores float64
+	// LongWaits is the share of its goroutines that have waited long for a thread in the last second.
+	LongWaits float64
 	// ReachesPanel is set if the stores have just answered its probe.
 	ReachesPanel bool
 	// Stance is that of a peer's last Verdict.

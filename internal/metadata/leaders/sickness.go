@@ -110,11 +110,11 @@ func (j *Judge) allStall(nodes []Node) bool {
 }
 
 // medianVoter returns the median of a measure over some nodes and one more, which is worse than all of them.
-func medianVoter(others []Node, measure func(*Node) time.Duration) time.Duration {
+func medianVoter[T time.Duration | float64](others []Node, measure func(*Node) T) T {
 	if len(others) == 0 {
 		return 0
 	}
-	values := make([]time.Duration, len(others))
+	values := make([]T, len(others))
 	for i := range others {
 		values[i] = measure(&others[i])
 	}

@@ -37,7 +37,7 @@ func (h *Host) judgeLeaders(leads, stuck bool) {
 	}
 	doubt, last := h.reach.unanswered(now), h.vitals.sample
 	m := leaders.Measurements{
-		Now: now, Loaded: last.loaded, Bytes: last.bytes, LongWaits: last.waitShare, CallTime: last.callTime,
+		Now: now, Loaded: last.loaded, Bytes: last.bytes, CallTime: last.callTime,
 		Commits: last.commits, LateCommits: last.lateCommits, Stuck: stuck, CutOff: doubt >= cutOffAfter,
 	}
 	h.probePanel(leads, now)
@@ -134,7 +134,7 @@ func (h *Host) carryOut(m leaders.Measurements, v *leaders.Verdict) {
 		case v.Measured > 0:
 			log, facts = h.config.Logger.Warn, append(facts, "measured", v.Measured.Round(time.Millisecond), "bound", v.Bound.Round(time.Millisecond))
 		case kind.Reason == leaders.Spread:
-			facts = append(facts, "commit", m.CallTime.Round(time.Millisecond), "percent_waiting", int(100*m.LongWaits), "millicores", int(1000*m.Self.Cores))
+			facts = append(facts, "commit", m.CallTime.Round(time.Millisecond), "percent_waiting", int(100*m.Self.LongWaits), "millicores", int(1000*m.Self.Cores))
 		case v.Sickness != "":
 			log = h.config.Logger.Warn
 		}

@@ -211,6 +211,7 @@ type Vitals struct {
 	LimitCores    float32 `protobuf:"fixed32,11,opt,name=limit_cores,json=limitCores,proto3" json:"limit_cores,omitempty"`
 	LimitBytes    float32 `protobuf:"fixed32,12,opt,name=limit_bytes,json=limitBytes,proto3" json:"limit_bytes,omitempty"`
 	LimitSeconds  uint32  `protobuf:"varint,13,opt,name=limit_seconds,json=limitSeconds,proto3" json:"limit_seconds,omitempty"`
+	LongWaits     float32 `protobuf:"fixed32,14,opt,name=long_waits,json=longWaits,proto3" json:"long_waits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -332,6 +333,13 @@ func (x *Vitals) GetLimitBytes() float32 {
 func (x *Vitals) GetLimitSeconds() uint32 {
 	if x != nil {
 		return x.LimitSeconds
+	}
+	return 0
+}
+
+func (x *Vitals) GetLongWaits() float32 {
+	if x != nil {
+		return x.LongWaits
 	}
 	return 0
 }
@@ -1500,7 +1508,7 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"\n" +
 	"time_check\x18\v \x01(\x04R\ttimeCheck\x12.\n" +
 	"\x13answered_time_check\x18\f \x01(\x04R\x11answeredTimeCheck\x121\n" +
-	"\x06vitals\x18\xf0\x01 \x01(\v2\x18.quarry.raftgroup.VitalsR\x06vitalsJ\x04\b\x04\x10\x05\"\x9b\x03\n" +
+	"\x06vitals\x18\xf0\x01 \x01(\v2\x18.quarry.raftgroup.VitalsR\x06vitalsJ\x04\b\x04\x10\x05\"\xba\x03\n" +
 	"\x06Vitals\x12\x16\n" +
 	"\x06loaded\x18\x01 \x01(\bR\x06loaded\x12!\n" +
 	"\fdoubts_panel\x18\x02 \x01(\bR\vdoubtsPanel\x12#\n" +
@@ -1520,7 +1528,9 @@ const file_internal_metadata_raftgroup_raftgroup_proto_rawDesc = "" +
 	"limitCores\x12\x1f\n" +
 	"\vlimit_bytes\x18\f \x01(\x02R\n" +
 	"limitBytes\x12#\n" +
-	"\rlimit_seconds\x18\r \x01(\rR\flimitSeconds\"\x82\a\n" +
+	"\rlimit_seconds\x18\r \x01(\rR\flimitSeconds\x12\x1d\n" +
+	"\n" +
+	"long_waits\x18\x0e \x01(\x02R\tlongWaits\"\x82\a\n" +
 	"\aMessage\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\rR\x05group\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x06R\vincarnation\x12%\n" +

@@ -78,6 +78,7 @@ func (m *Vitals) CloneVT() *Vitals {
 	r.LimitCores = m.LimitCores
 	r.LimitBytes = m.LimitBytes
 	r.LimitSeconds = m.LimitSeconds
+	r.LongWaits = m.LongWaits
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -568,6 +569,9 @@ func (this *Vitals) EqualVT(that *Vitals) bool {
 		return false
 	}
 	if this.LimitSeconds != that.LimitSeconds {
+		return false
+	}
+	if this.LongWaits != that.LongWaits {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1289,6 +1293,12 @@ func (m *Vitals) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LongWaits != 0 {
+		i -= 4
+		binary.LittleEndian.PutUint32(dAtA[i:], uint32(math.Float32bits(float32(m.LongWaits))))
+		i--
+		dAtA[i] = 0x75
 	}
 	if m.LimitSeconds != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LimitSeconds))
@@ -2567,6 +2577,9 @@ func (m *Vitals) SizeVT() (n int) {
 	if m.LimitSeconds != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LimitSeconds))
 	}
+	if m.LongWaits != 0 {
+		n += 5
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3582,6 +3595,17 @@ func (m *Vitals) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongWaits", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LongWaits = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6819,6 +6843,17 @@ func (m *Vitals) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 14:
+			if wireType != 5 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LongWaits", wireType)
+			}
+			var v uint32
+			if (iNdEx + 4) > l {
+				return io.ErrUnexpectedEOF
+			}
+			v = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
+			iNdEx += 4
+			m.LongWaits = float32(math.Float32frombits(v))
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

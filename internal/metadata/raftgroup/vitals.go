@@ -116,7 +116,7 @@ func (h *Host) measureSelf(peers []uint64, now time.Duration) leaders.Node {
 	v := &h.vitals
 	self := leaders.Node{
 		ID: h.config.ID, Stalled: h.stalls.sum(now), LogTime: h.LogTime(), WakeDelay: time.Duration(h.stalls.wakeDelay.Load()),
-		Cores: v.sample.cores, ReachesPanel: h.reach.hasReached(now), Trip: h.tripToHalfOf(peers, lastingTrips),
+		Cores: v.sample.cores, LongWaits: v.sample.waitShare, ReachesPanel: h.reach.hasReached(now), Trip: h.tripToHalfOf(peers, lastingTrips),
 	}
 	v.stalled.Store(int64(self.Stalled))
 	return self
@@ -135,7 +135,7 @@ func (h *Host) tellVitals(peers []uint64, m leaders.Measurements, stance leaders
 		Loaded: m.Loaded, DoubtsPanel: h.reach.unanswered(m.Now) > 0, ReachesPanel: m.Self.ReachesPanel,
 		StalledMicros: uint64(m.Self.Stalled.Microseconds()), LogMicros: uint64(h.logTimes.Usual().Microseconds()),
 		TripMicros: uint64(h.tripToHalfOf(peers, toldTrips).Microseconds()), WakeMicros: uint64(m.Self.WakeDelay.Microseconds()), Cores: float32(m.Self.Cores),
-		Busy: stance.Busy, Crowded: stance.Crowded,
+		LongWaits: float32(m.Self.LongWaits), Busy: stance.Busy, Crowded: stance.Crowded,
 		LimitCores: float32(stance.Limit.Cores), LimitBytes: float32(stance.Limit.Bytes), LimitSeconds: uint32(stance.Limit.Left / time.Second),
 	}, h.vitals.told
 	if h.ticks.Load()%idleHeartbeatTicks != 0 && next.DoubtsPanel == last.GetDoubtsPanel() && next.ReachesPanel == last.GetReachesPanel() {
@@ -205,7 +205,7 @@ func (h *Host) describePeers(peers []uint64, answers map[uint64]leaders.Node, re
 			n, heard = leaders.Node{
 				Stalled: max(n.Stalled, fromMicros(v.StalledMicros)), LogTime: max(n.LogTime, fromMicros(v.LogMicros)),
 				Trip: fromMicros(v.TripMicros), WakeDelay: fromMicros(v.WakeMicros),
-				Cores: float64(v.Cores), ReachesPanel: v.ReachesPanel,
+				Cores: float64(v.Cores), LongWaits: float64(v.LongWaits), ReachesPanel: v.ReachesPanel,
 				Stance: leaders.Stance{Busy: v.Busy, Crowded: v.Crowded, Limit: leaders.Limit{
 					Cores: float64(v.LimitCores), Bytes: float64(v.LimitBytes), Left: time.Duration(v.LimitSeconds) * time.Second,
 				}},
