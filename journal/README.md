@@ -15,6 +15,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [repacking a busy file once](repacking-once.md)
 - [levelling the waves of repacks](levelling-repacks.md)
 - [repacking far away](repacking-far-away.md)
+- [one machine at 120,000 appends a second](one-machine-at-120000.md)
 - [order in a batch](order-in-a-batch.md)
 - [a 412 that binds](kept-refusals.md)
 - [one age for a request](one-age-for-a-request.md)

@@ -2026,3 +2026,11 @@ The copy went on without them, and stopped when they returned. `docs/guarantees.
 
 - `TestShardsLeaveASoleLeaderBehindASlowLink` wanted the shards spread within ten seconds, which left the slow node its share. It now wants that node to lead nothing after three, and appends to be quicker than its link.
 - The five tests of `meta/leaders_test.go` went with the functions that they called. Package `leaders` has their rules, but for two that are gone: that only a quarter of the nodes may rest, and that a peak shields only one node of three. It now shields all.
+
+## The repacker's short windows
+
+A repacker now asks for a short window of all claimed files in one call, and follows a busy file. An outside review accepted these three. The last two fail with their fix taken out, and the first was checked by reading.
+
+- `TestABacklogOfLongLayoutsIsReadInBoundedAnswers` allowed 16 layouts in an answer. It allows the extents of 16 full ones.
+- `TestARepackerThatReturnsToABacklogAsksForNoMoreWindowsThanFit` counted each query as a full window. It counts each query's limit, and its files are long enough to be asked for whole.
+- `TestTheStatusShowsHowLateTheRestOfALongRepackIs` had four windows, which one claim now covers. It has 24 and a distant repacker, and looks during the second claim.
