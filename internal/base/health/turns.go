@@ -179,7 +179,9 @@ func (t *Turn) isAlone() bool {
 func (t *Turn) fits() bool {
 	l := t.link
 	burst := min(l.speed()*arrivalMemory.Seconds(), float64(min(burstTurns*t.bytes, burstBytes)))
-	return float64(l.turns.bytes) < burst+l.arrived*l.leftAt(l.rt.Elapsed()) || l.bytes > 0 && l.turns.count < leastTurns
+	// Calls that end together would otherwise let more set out with each round.
+	arrived := min(l.arrived*l.leftAt(l.rt.Elapsed()), 2*l.speed()*arrivalMemory.Seconds()-burst)
+	return float64(l.turns.bytes) < burst+arrived || l.bytes > 0 && l.turns.count < leastTurns
 }
 
 func (t *Turn) count(change int) {

@@ -12,6 +12,9 @@ import (
 
 // The planned panel is still the old one right after the recovery. In about one story of ten, a leader looks at it just then.
 func TestARecoveredGroupDoesNotGoBackToReadOnlyWitnesses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it needs many stories")
+	}
 	t.Parallel()
 	for variation := range uint64(30) {
 		rig.Play(t, rig.Shape{Variation: variation, Stores: 6}, func(c *rig.Cluster) {
