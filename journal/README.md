@@ -93,6 +93,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [admission](admission.md)
 - [what a request can cause](what-a-request-can-cause.md)
 - [surges](surges.md)
+- [no overload outlasts its cause](overload.md)
 - [clients that do not wait](clients-that-do-not-wait.md)
 - [the order of requests](order-of-requests.md)
 - [no order between connections](no-order-between-connections.md)

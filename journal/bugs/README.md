@@ -371,6 +371,9 @@
 - [A leader that resumed from memory left a sound store out of service](resumed-leader-leaves-a-store-foreign.md)
 - [After meta nodes had resumed from memory, the newest folders were taken for old ones](resumed-meta-nodes-mislead-stores.md)
 - [A saturated gateway sheds no surge](saturated-gateway-sheds-no-surge.md)
+- [A gateway went on refusing a rate that it had served before a surge](shedding-outlives-its-surge.md)
+- [A light load was refused for a pause of the disks](light-load-is-refused-for-a-pause-of-the-disks.md)
+- [One long request was shed from a light load](one-long-request-is-shed.md)
 - [A write looked new if only the thread that read it had stood still](starved-reader-dates-a-write-late.md)
 - [One shard without room kept the other shards of a full cluster from repacking](starved-shard-keeps-the-turn.md)
 - [One store could keep the meta nodes from having any copy verified](store-floods-verifications.md)

@@ -17,3 +17,5 @@
 **Tests.** `TestAFloodOfRecordsIsShedBeforeItIsDecodedAndASteadyKeyIsNot`, `TestLongWorkGivesItsCoreUpByTheClock`, `TestABodyIsDecodedOnACoreThatItGivesUpToWaitForItsClient`.
 
 **Cost.** One key decodes on at most 70 % of a gateway's cores. A lone shipper's rate was the same within the noise.
+
+**Later.** A key is now [judged by what it asks for](../overload.md), from before its body is decoded, so the test allows the steady key no refusal as the flood begins. Its longer waits remain.

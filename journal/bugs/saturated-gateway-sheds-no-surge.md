@@ -16,3 +16,5 @@ may refuse what is left of a pause's backlog by then.
 
 **It is open again, in a narrower form.** [A second look](../surges.md#a-queue-that-was-learnt) showed that the fix missed any queue that the clients' connections keep under 2.5 times the usual latency.
 Such a queue is now probed if it takes over 100 ms. A shorter one is still missed: `TestAShortQueueIsShedThoughItsClientsFallBehind` has 2,048 writes in flight at 41 ms, and its clients fall 12 s behind without a refusal.
+
+**Closed.** Any crowd whose writes take 1.5 times their usual latency is now [probed](../overload.md), however short that is, and that test passes. A gateway still refuses nothing where fewer writes in flight would also serve fewer.

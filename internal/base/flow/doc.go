@@ -30,5 +30,6 @@
 //     same, and the queue comes back for a second, it is shed. The backlog of a pause may take 10 s while it is being worked off.
 //   - The limit begins as the writes that take 1.5 times their usual latency. Each second a probe raises it by a quarter, and it
 //     stays there if that serves more. Whatever the limit, nine tenths of what the cluster has served get through (assured.go).
-//   - Shedding ends a quarter of a second after the last write was refused or had to wait.
+//   - Shedding ends a quarter of a second after the last write was refused or had to wait. If under a quarter are refused,
+//     the gateway also tries every four seconds to do without the limit.
 package flow

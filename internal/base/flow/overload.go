@@ -10,6 +10,9 @@ const (
 	longestBacklog = 0.4
 	// The limit is lifted when it has held nothing back for liftAfter, or for slowFactor times as long as writes take.
 	liftAfter = 250 * time.Millisecond
+	// It is also lifted once in trialBeats if at most one write in trialShare has been refused. Jitter can hide what a probe gains,
+	// and so the only proof that all can be served is to try. If they cannot, that soon shows as a surge or a crowd.
+	trialBeats, trialShare = 4, 4
 	// The rate at which writes are served is averaged over servedTime, or over so many usual latencies if that is longer.
 	servedTime, servedLatencies = 500 * time.Millisecond, 8
 )
@@ -35,8 +38,10 @@ type overload struct {
 	// limit is zero while there is no overload. It is as many writes as take target, and has last held one back at boundAt.
 	limit           int
 	target, boundAt time.Duration
-	assured         assured
-	probe           probe
+	// So many writes have been admitted and refused since the last chance of a trial.
+	admitted, refused int
+	assured           assured
+	probe             probe
 }
 
 // hasRoom reports whether another request may be in flight.
@@ -69,6 +74,7 @@ func (o *overload) backlogged(now time.Duration) bool {
 func (o *overload) begin(now time.Duration, writes int) {
 	o.inFlight, o.requests = o.inFlight+writes, o.requests+1
 	if o.sample.begun += writes; o.inForce() > 0 {
+		o.admitted += writes
 		o.assured.begin(now, writes)
 	}
 }
@@ -97,6 +103,9 @@ func (o *overload) end(now, latency time.Duration, writes int) bool {
 func (o *overload) judge(now time.Duration, clock time.Time, keys int) {
 	s, lastBeat := o.sample, o.beat
 	o.sample, o.beat, o.latency = sample{since: now}, clock.UnixNano()/int64(beat), s.latency()
+	if o.limit > 0 && o.beat/trialBeats != lastBeat/trialBeats {
+		o.considerTrial()
+	}
 	if o.probe.factor != fewer {
 		o.served += (s.rate() - o.served) * min(float64(s.lasted)/float64(max(servedTime, servedLatencies*o.usual.latency)), 1)
 	}
@@ -119,10 +128,23 @@ func (o *overload) judge(now time.Duration, clock time.Time, keys int) {
 // impose puts the limit in force, with an assured rate.
 func (o *overload) impose(now time.Duration, rate float64) {
 	o.target, o.boundAt, o.assured = o.usual.late(), now, newAssured(now, rate)
-	o.limit = inFlightAt(o.served, o.target)
+	o.limit, o.admitted, o.refused = inFlightAt(o.served, o.target), 0, 0
 }
 
-func (o *overload) lift() { o.limit, o.surge, o.crowd, o.usual.credit = 0, surge{}, crowd{}, 0 }
+func (o *overload) lift() {
+	o.limit, o.probe, o.surge, o.crowd, o.usual.credit = 0, probe{}, surge{}, crowd{}, 0
+}
+
+// considerTrial waits for a few seconds' writes, in which a first queue has gone.
+func (o *overload) considerTrial() {
+	if float64(o.admitted) < o.served*trialBeats/2 {
+		return
+	}
+	if o.refused*trialShare <= o.admitted+o.refused {
+		o.lift()
+	}
+	o.admitted, o.refused = 0, 0
+}
 
 // moveLimit follows each sample in an overload. At each beat it tries whether a higher limit serves more.
 func (o *overload) moveLimit(now time.Duration, s sample, atBeat bool) {

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"fernhill.example/quarry/internal/base/flow"
 	"fernhill.example/quarry/internal/base/task"
 )
 
@@ -37,4 +38,26 @@ func TestABacklogThatIsShortBesideTheUsualLatencyIsNotShed(t *testing.T) {
 	if all := m.between(0, time.Hour, ""); all.refused > 0 {
 		t.Errorf("%+v", all)
 	}
+}
+
+// Each long request is more than the limit, and most writes are then slow.
+func TestAFewClientsOfLongRequestsAreNotRefusedBesideManyShortOnes(t *testing.T) {
+	const clients, longClients, longWrites = 50, 4, 7000
+	runCell(t, func(c *cell) {
+		task.Each(c.rt, clients, clients, func(client int) {
+			key, writes := flow.Key("other"), 1
+			if client < longClients {
+				key, writes = "shipper", longWrites
+				c.sleep(3 * time.Second)
+				c.writeCost = 4 * writeCost
+			}
+			for c.rt.Elapsed() < 10*time.Second {
+				c.write(key, writes)
+				c.sleep(time.Millisecond)
+			}
+		})
+		if all := c.between(0, time.Hour, ""); all.refused > 0 {
+			t.Errorf("%+v", all)
+		}
+	})
 }
