@@ -2017,10 +2017,11 @@ A second model read the changes to five test files of `internal/backup`, and **a
 - `TestRejectedLinesHoldUpNoSoundOnes` waited for a failed request before its sound line. The bulk API answers 200 now, so it waits for a rejection.
 - The test of a folder's pages counted refused requests as pages. It counts the answered ones.
 
-## Copies with a joint panel: not yet checked
+## Copies with a joint panel: accepted
 
 Seed 1 of `TestCells` failed on a new schedule. The copy had a panel in the middle of its change, and only the former members were cut off. So three new members heard of changes after the copy that no client had.
 The copy went on without them, and stopped when they returned. `docs/guarantees.md` has that case, and its remedy. The operator now runs `quarry recover` if a group stops after such a copy, and after no other. The checkers allow no loss.
+This allowance was once taken out, as its cause had only been inferred. The seed now shows it. A second model accepted it, and asked that only a store which was entering that very group's panel may object, which the test now demands.
 
 ## One judge of who leads: not yet checked
 

@@ -77,13 +77,13 @@ func (o *operator) goBackAcrossASplit() {
 		o.retryOn(m, members.Operator.Drain)
 		former := o.awaitCells(1).PlannedPanel(0)
 		o.retryOn(m, members.Operator.Undrain)
-		swap, heal, joint := copyMachines(o.with(config.Meta)), func() {}, false
+		swap, heal, entering := copyMachines(o.with(config.Meta)), func() {}, map[uint32][]string{}
 		if o.sleepBetween(0, 3*time.Second); o.world.Chance(0.8) {
 			heal = o.cutStores(func(store string) bool { return slices.Contains(former, store) })
 			o.sleep(100 * time.Millisecond)
 			later := copyMachines(o.with(config.Meta))
-			if panels, err := o.panels(); err == nil && allNeed(panels, former) { // The former panel has nothing against this copy, unless it is told.
-				swap, joint = later, slices.ContainsFunc(panels, witness.IsJoint)
+			if replicas, err := o.replicasWithPanels(); err == nil && allNeed(replicas, former) { // The former panel has nothing against this copy, unless it is told.
+				swap, entering = later, enteringStores(replicas, former)
 			}
 		}
 		o.sleepBetween(0, oneOf(o.world, time.Second, 40*time.Second))
@@ -102,8 +102,8 @@ func (o *operator) goBackAcrossASplit() {
 		// The former panel knows of nothing later, so nothing later may have been acknowledged.
 		o.record.exercised[wentOnAfterASplit]++
 		heal()
-		if o.sleep(15 * time.Second); joint {
-			o.giveUpWhatNewMembersKnow()
+		if o.sleep(15 * time.Second); len(entering) > 0 {
+			o.giveUpWhatNewMembersKnow(entering)
 		}
 	}
 	o.over = true
@@ -111,10 +111,17 @@ func (o *operator) goBackAcrossASplit() {
 
 // giveUpWhatNewMembersKnow follows a copy with a joint panel. Its new members were within reach after the copy, and may have heard
 // of changes that no client has. A group then stops, as docs/guarantees.md says. The checkers allow the recovery no loss.
-func (o *operator) giveUpWhatNewMembersKnow() {
+func (o *operator) giveUpWhatNewMembersKnow(entering map[uint32][]string) {
 	if status, _ := o.status(); status.OutdatedGroups == 0 {
 		return
 	}
+	replicas, _ := o.replicasWithPanels() // The checks at the end notice a cluster that does not answer.
+	for _, g := range replicas {
+		if g.Objection >= timeline.Objection_OBJECTION_OUTDATED && !slices.Contains(entering[g.Group], g.ObjectingStore) {
+			o.world.Fail(fmt.Errorf("%s stops group %d, though it was not entering its panel", g.ObjectingStore, g.Group))
+		}
+	}
+	o.record.exercised["check: what only a panel's new members know is given up"]++
 	o.note("the operator gives up what only the new members know")
 	if err := o.tell(func(ctx context.Context, g *node.Gateway) error { return g.Operator().AcceptLoss(ctx) }); err != nil {
 		o.world.Fail(err)
@@ -127,23 +134,33 @@ func (c *cluster) metaReports() ([]*inspect.Report, error) {
 	})
 }
 
-// panels returns that of each replica which has one.
-func (c *cluster) panels() (panels []*timeline.Panel, _ error) {
+func (c *cluster) replicasWithPanels() (replicas []*inspect.GroupReport, _ error) {
 	reports, err := c.metaReports()
 	for _, r := range reports {
 		for _, g := range r.GetGroups() {
 			if g.Panel != nil {
-				panels = append(panels, g.Panel)
+				replicas = append(replicas, g)
 			}
 		}
 	}
-	return panels, err
+	return replicas, err
+}
+
+// enteringStores returns the new members of each joint panel, by its group.
+func enteringStores(replicas []*inspect.GroupReport, former []string) map[uint32][]string {
+	entering := map[uint32][]string{}
+	for _, g := range replicas {
+		if witness.IsJoint(g.Panel) {
+			entering[g.Group] = slices.DeleteFunc(slices.Clone(g.Panel.Members), func(store string) bool { return slices.Contains(former, store) })
+		}
+	}
+	return entering
 }
 
 // allNeed reports whether no replica has left a panel for good.
-func allNeed(panels []*timeline.Panel, stores []string) bool {
-	return !slices.ContainsFunc(panels, func(p *timeline.Panel) bool {
-		return !slices.Equal(p.Members, stores) && !slices.Equal(p.Former, stores)
+func allNeed(replicas []*inspect.GroupReport, stores []string) bool {
+	return !slices.ContainsFunc(replicas, func(g *inspect.GroupReport) bool {
+		return !slices.Equal(g.Panel.Members, stores) && !slices.Equal(g.Panel.Former, stores)
 	})
 }
 
