@@ -21,17 +21,25 @@ Simulated: 60 puts or 200 reads of 1 to 2 MiB, offered at five times what the li
 | and four turns at least, not two | 85 to 97 % | 82 to 97 % |
 | and counting a slab's stores from when they are picked | 92 to 98 % | |
 | and counting the time of hedged calls, and excusing short reads too | | 91 to 98 % |
+| and bounding the bytes by the speed also when calls end together | 96 to 100 % | 96 to 98 % |
 
-The first two rows had 6 such seeds and slower links, and the others 20. The second also had a finer model of packets.
+The first two rows had 6 such seeds and slower links, the last 8, and the others 20. The last also has all else that is described above. The second also had a finer model of packets.
 
-Real processes, with a round trip of 2 ms and queues of 100 ms that drop packets. Each is one run, on a shared machine at a load average of 55 to 250.
+Real processes, with a round trip of 2 ms and queues of 100 ms that drop packets. Each is one run, on a shared machine at a load average of 55 to 800.
 
 | load | before | turns alone | all |
 |---|---|---|---|
-| 120 clients put 8 MB, 100 Mbit/s | 0.04 a second, and 3.8 got 503 | 1.75 a second, none failed | see the bug |
+| 120 clients put 8 MB, 100 Mbit/s | 0.04 a second, and 3.8 got 503 | 1.75 a second, none failed | 1.96 a second, which is 94 % of the links |
 | 200 clients read 8 MB, 100 Mbit/s | 40 % failed | | 95 % of the links, none failed; a small append took 0.8 s, and at most 4.2 |
 | 30 `quarry put` of 50 MB, 200 Mbit/s | | 52 % of the links | 91 % |
 | 100 `quarry cat` of 12 MB, 50 Mbit/s | | 94 failed | 0 and 2 failed, 64 and 60 % of the links |
+
+On loopback, `bench large --files 4 --size 128MiB` ran alternately with the build before, on four cores at a load average of about 800. The other build lacked some further changes too. No cost shows above that noise.
+
+| MB/s | before | after |
+|---|---|---|
+| put | 235, 250, 264 | 215, 308, 260 |
+| get | 757, 863, 892 | 760, 1,038, 848 |
 
 ## Wrong guesses, and what lost
 
@@ -39,6 +47,7 @@ Real processes, with a round trip of 2 ms and queues of 100 ms that drop packets
 - *Short slices until the link is measured.* They cost a gateway far from its stores a round trip each, which made a put late. They would also multiply the seeks of a slow disk. Now only a timeout, or a slice of over 15 s, shortens them.
 - *One queue at the link's door.* Reads of a slab whose stores were frozen then held up a sound read for 38 s. Now a read goes as soon as it is the only one to its store.
 - *The speed of the calls that ended.* After a fall, the old speed outweighed the first slow call, which then condemned all others. Old calls now fade with time.
+- *What has arrived shows the speed.* Equal calls end together, so each round let more set out than the last, until a small append took 2.7 s. The speed now bounds that too, and the slowest took 0.9 s.
 - Not built: refusing what would wait long, since the limits promise that uploads only get slower. And serving the newest first once clients give up, which would starve the patient ones.
 
 ## What remains

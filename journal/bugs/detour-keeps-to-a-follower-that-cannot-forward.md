@@ -11,5 +11,6 @@ The way that failed last must wait twice as long for that. The attempts on the o
 
 **Tests.** `TestADetourPassesOverAFollowerThatCannotForward`, and `TestOneBrokenLinkPausesWritesBriefly` for all pairs of roles, silent and refusing, in each direction and in both.
 Its longest pause was 0.62 s in silence and 0.13 s with refusals, in simulated time. With only three stores, a gateway that loses one cannot write, so it has four.
+On real processes, a link from a gateway to a meta node or a store that dropped only packets of over 1,400 or 3,000 bytes paused batches for at most 0.8 s, in one run each.
 
 **Cost.** Up to four rounds of probes a second for each leader that a client cannot reach.

@@ -12,4 +12,4 @@ A repair's block and a snapshot's page had a fixed 10 s, and so never crossed a 
 **Tests.** `TestManyLargePutsShareASlowLink`, the seeded tests in `chunks/full_links_test.go`, `TestARepairGetsThroughASlowLink` and `TestASnapshotGetsThroughASlowLink`.
 
 **Cost.** If all stores of a long transfer hang while their connections live, it fails after up to 60 s, and not 20. A long write whose three stores are all silent is hedged after 2 s.
-A snapshot has one more page.
+A snapshot has about one more page. Large puts and reads on loopback are as quick as before, within much noise.
