@@ -49,6 +49,13 @@ At 15,000 a second with `DELAY=10ms JITTER=10ms`, one run each at a load average
 
 A steady load of over 1,024 writes in flight, with little jitter, is probed once in 64 s, and a few times when its latency has risen by half. Each probe delays the writes of about three latencies.
 
+## On real processes
+
+The outside test of a surge was right in four runs of six, two at a time on six cores at a load average of 400 to 650. In the other two, simulations shared those cores, and 5 and 11 % were refused.
+There the cluster often served under the offered 18,000 a second while it refused nothing. So it was probably overloaded, but **six of six on a quiet machine have not been seen.**
+
+Beside a flood of ingest, the steady key had 0.0, 0.3, 1.0 and 2.6 % refused, in four runs of different drafts at load averages of 150, 200, 400 and 600. In the last two the machine could not always serve that key alone.
+
 ## What is left
 
 - A queue of a second or more, behind several gateways, can take ten seconds to be found. The test of slow nodes therefore lets writes queue for 2 s on average, and that of surges for 0.5 s.
