@@ -886,5 +886,6 @@
 - [A copy whose file could not be opened counted as good](unopenable-copy-never-replaced.md)
 - [The copies of a store that nobody could reach were never replaced](unreachable-store-never-repaired.md)
 - [A full cluster freed nothing once another program had used one store's emergency space](used-emergency-space-frees-nothing.md)
+- [A starting node could ask most of its five stores in one zone](vouching-stores-in-one-zone.md)
 - [With one zone full, the status said that any zone could go](zone-list-says-redundant-beside-a-full-zone.md)
 - [A zone stayed away with most of its stores back](zone-stays-away-with-most-stores-back.md)
