@@ -64,6 +64,7 @@ which the group then took for a loss. That is [a bug that has been fixed since](
 | Hedging by the median time of a call | With three zones, three of five calls are near, so every request would be hedged. Calls to a hung store also raised it |
 | Only a measured patience | After all stores were slow, it grew used to one that stayed slow: a put took 33 ms, not 3.5. So one release in 64 asks the spares, while the patience is above its least |
 | Hedging a read by its whole wait | That includes applying, and the round before it, which more followers cannot speed up |
+| Six calls to a store at all times | They take 0.8 ms off the median under jitter. But on a simulated network that lost a tenth of all messages, 1,225 of 1,596 calls found three or more under way, and the leader exceeded its budget. So three is the bound while a request is late |
 | Compressing an entry | zlib saves 11 %, as the bytes that repeat are short tags between random ones |
 | Making one command of all gateways' rows | Results come as rows too, and must be cut at the gateways' borders |
 | Rows against an earlier entry | A candidate that adopts a tail may have dropped that entry |
