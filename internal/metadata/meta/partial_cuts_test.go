@@ -4,12 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 func TestALeaderThatIsCutOffFromTheStoresPausesWritesBriefly(t *testing.T) {
-	knownbug.Open(t, "leader-cut-off-from-the-stores-stalls-for-seconds")
 	t.Parallel()
 	rig.Play(t, threeShards, func(c *rig.Cluster) {
 		const promised = 1500 * time.Millisecond

@@ -4,13 +4,11 @@ import (
 	"testing"
 	"time"
 
-	"fernhill.example/quarry/test/knownbug"
 	"fernhill.example/quarry/test/rig"
 )
 
 // Only one node of three is unwell at any time.
 func TestALeaderThatStuttersHandsOverThoughAnotherHasStutteredBefore(t *testing.T) {
-	knownbug.Open(t, "recovered-node-keeps-a-sick-leader-in-place")
 	t.Parallel()
 	rig.Play(t, threeShards, func(c *rig.Cluster) {
 		gather(c)
