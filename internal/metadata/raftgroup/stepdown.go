@@ -23,6 +23,7 @@ func (g *group) tickLeadership() {
 		stamp, ok := g.stamp() // The heartbeats pass it on.
 		g.lead.timeUnknown = ok && (stamp.UnixNanos == 0 || stamp.Doubt > 0)
 		g.proposeConfirmations()
+		g.repeatTransfer()
 		g.node.Tick()
 	}
 }

@@ -29,6 +29,23 @@ func TestAFollowerThatFailsToTakeOverIsLeftAlone(t *testing.T) {
 	})
 }
 
+func TestAFollowerThatMissesTheWordToTakeOverIsToldAgain(t *testing.T) {
+	play(t, 3, func(c *cluster) {
+		leader := c.settle(c.nodes...)
+		follower := c.without(leader)[0]
+		c.sleep(time.Second)
+		c.overhear = func(_ string, e *raftgroup.Envelope) (lost bool) {
+			if lost = slices.ContainsFunc(e.Messages, func(m *raftgroup.Message) bool { return m.Type == int32(raftpb.MsgTimeoutNow) }); lost {
+				c.overhear = nil
+			}
+			return lost
+		}
+		c.on(leader, func(context.Context) { leader.host.TransferLeadership(theGroup, follower.id) })
+		c.sleep(300 * time.Millisecond)
+		c.check(follower.leads(), "the transfer has not ended")
+	})
+}
+
 // The learner has an entry that the others lack, but has not heard that its promotion committed. They need its vote.
 func TestAGroupElectsThoughItsNewestVoterTakesItselfForALearner(t *testing.T) {
 	play(t, 3, func(c *cluster) {

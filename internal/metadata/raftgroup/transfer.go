@@ -1,6 +1,10 @@
 package raftgroup
 
-import "slices"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // A group takes no commands during a transfer of its lead, and one that fails costs it a second.
 const (
@@ -40,6 +44,15 @@ func (l *leadership) transfer(to uint64) {
 		f.transfers++
 	}
 	l.node.TransferLeader(to)
+}
+
+// repeatTransfer tells the successor again to campaign. The library does so only once, and a
+// follower ignores that while it has yet to apply a change of members.
+func (g *group) repeatTransfer() {
+	to := g.node.BasicStatus().LeadTransferee
+	if f := g.lead.followers[to]; f != nil && f.appendedShown >= g.known.lastIndex {
+		g.send(&raftpb.Message{Type: raftpb.MsgTimeoutNow.Enum(), From: new(g.self), To: new(to), Term: new(g.known.term)})
+	}
 }
 
 func (g *group) handOverToFitVoter() {
