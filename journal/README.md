@@ -144,7 +144,7 @@ day, so the files, seeds and figures that it names may have changed since, and s
 - [one mechanism for each job](one-mechanism.md)
 - [large data](large-data.md)
 - [many machines](many-machines.md)
-- [slow machines](slow-machines.md)
+- [slow machines](slow-machines.md), and [one judge of who leads](one-judge-of-who-leads.md)
 - [scaling, before and after](scaling-history.md)
 - [scaling before cells](scaling-before-cells.md)
 - [rehearsing the run on 400 stores](large-run.md), and [the run itself](four-hundred-stores.md)

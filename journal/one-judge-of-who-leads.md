@@ -47,6 +47,7 @@ Real processes on eight shared cores, at a load average of about 70, one run eac
 - *That CPU measures the load.* On [one cell](one-cell.md) the meta nodes used 3.2 cores at 5,000 appends a second and 4.6 at 60,000, as a round costs much the same however full it is. So the limit has the log's bytes too.
 - *That the clocks' shortest trip would do.* Its memory lapses at another moment on each node, so when all links slowed down, the leader stood out on one seed of five. A node now tells the shortest of two trips, and is judged by that of five.
 - *That a tenth of long waits and commits of 20 ms show a full leader.* On separate machines that spread the shards after two minutes at 50,000 a second, with commits of 28 ms and 3.6 cores of 8, and the waits were no shorter for it. A small shortage now needs later commits.
+- *That a leader which lacks CPU is helped by spreading.* Where all nodes share too few cores, it only makes the followers dearer. The leader must now lack more than its peers.
 - *That the clients' complaints could go,* since every test passed without them. But [lost packets](bugs/lossy-leader-keeps-its-shards.md) show in no other measure.
 
 A longer pause before each new try of one leader was not built, because every try is a collapse of three seconds or more.
