@@ -45,3 +45,33 @@ What the leader sent in the last run, which had 339 rounds and 1,220 reads a sec
 | gateways | 116 | 2,066 | |
 | the repacker | 80 | 246 | |
 | **all** | **1,866** | **10,963** | |
+
+## The changes, on one machine with a delay
+
+Each has an entry with what it gains by itself: [the check of the time and the gateways' grid](the-check-of-the-time.md), [a leader's bytes](a-leaders-bytes.md), [the repacker](repacking-far-away.md), [who leads](one-judge-of-who-leads.md) and [the shedder](overload.md).
+Here they are together, as afedc6ea, alternately with c42108a5 on a quiet machine of 32 cores. Each load ran for 16 s. The delayed ones had the production shape and their data in memory, and the others the shape of `quarry up`. No answer was wrong.
+
+| round trip + jitter, ms; appends a second | build | p50, ms | p99, ms | a leader's bytes an append | its writes a second | CPU an append, µs | cores stolen |
+|---|---|---|---|---|---|---|---|
+| 3 + 4; 20,000 | c42108a5 | 61.2, 57.3, 57.1 | 107, 87, 88 | 2,064, 2,015, 2,129 | 5,782, 6,009, 6,208 | 513, 345, 336 | 0.36, 0.24, 0.05 |
+| | afedc6ea | 42.5, 43.0, 43.3 | 65, 65, 65 | 1,334, 1,473, 1,341 | 6,115, 6,010, 6,135 | 356, 315, 387 | 0.01, 0.01, 0.15 |
+| 3; 20,000 | c42108a5 | 23.9, 22.0, 20.6 | 37, 35, 31 | 2,010, 1,956, 2,080 | 5,613, 5,704, 5,637 | 494, 417, 338 | 0.68, 0.95, 0.02 |
+| | afedc6ea | 20.4, 20.5, 20.6 | 28, 31, 29 | 1,226, 1,321, 1,208 | 5,010, 4,899, 5,014 | 366, 320, 369 | 0.05, 0.02, 0.03 |
+| 20; 20,000 | c42108a5 | 98, 365, 107 | 901, 3,424, 3,441 | the leaders were spread | | 585, 416, 443 | 0.25, 1.80, 0.03 |
+| | afedc6ea | 75, 102, 76 | 209, 2,310, 212 | 1,311, 1,153, 1,298 | 4,937, 3,787, 4,934 | 305, 308, 348 | 0.01, 0.02, 0.05 |
+| 2.5 + 0.5; 50,000 | c42108a5 | 27.5, 24.3, 24.2 | 116, 42, 48 | 1,444, 1,446, 1,479 | 6,399, 6,928, 6,924 | 275, 235, 232 | 0.69, 0.20, 0.34 |
+| | afedc6ea | 23.0, 24.4, 24.2 | 35, 55, 38 | 937, 936, 1,017 | 5,811, 5,741, 5,714 | 214, 235, 212 | 0.09, 0.86, 0.73 |
+| none; 200 | c42108a5 | 4.4, 3.8, 3.9 | 7.7, 6.5, 6.6 | | | 6,173, 5,244, 5,362 | 0.00 each |
+| | afedc6ea | 3.8, 4.1, 4.1 | 6.5, 7.3, 7.3 | | | 5,197, 5,707, 5,620 | 0.00 each |
+| none; 5,000 | c42108a5 | 6.2, 6.2, 6.6 | 11.5, 10.9, 11.6 | | | 555, 560, 593 | 0.00 each |
+| | afedc6ea | 5.7, 6.7, 6.6 | 10.4, 12.0, 12.0 | | | 522, 623, 593 | 0.00 each |
+| none; 90,000 | c42108a5 | 13.9, 13.8, 16.5 | 28, 25, 41 | | | 133, 129, 138 | 0.05, 0.05, 1.51 |
+| | afedc6ea | 13.4, 15.5, 15.7 | 26, 41, 33 | | | 124, 134, 132 | 0.06, 1.13, 0.68 |
+
+- **The slope is 4.3,** with the client's trip: the medians of the three runs are 20.5 and 76.3 ms. For c42108a5 they are 22.0 and 107, which gives 6.0.
+  But at 20 ms the load's first ten seconds were bad in one run of afedc6ea, which failed 43,291 appends, and in two of c42108a5, which failed 16,463 and 58,917. In the last six seconds the slopes were 4.2 and 5.0.
+- **With jitter, the median and the p99 fell to 75 %,** and the aim of 55 % is missed. That aim is 31.5 ms. Of the mean of 43, staging takes 11, the log 11, the witnesses 3.5 after that, and the call 10, where a round trip's mean is 7.
+  Each waits for the slowest of several trips, and a connection's packets keep their order, so a late one holds up those behind it. The waits for company are only 5.5 ms, so even without them the aim would be missed. It needs spare stores and witnesses for every write, which cost bytes, or [one round](one-round-appends.md).
+- **A leader's bytes fell by a third.** They are under 1.1 kB at 50,000 a second, and not at 20,000.
+- **Its messages fell by 17 % at most,** and not by half. They go with the rounds: each has a check of the time, four followers and five witnesses. Fewer rounds would lengthen the wait.
+- On loopback nothing changed by more than the runs differ.
