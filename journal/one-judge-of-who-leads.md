@@ -18,7 +18,7 @@ Package `leaders` now has one function, from measurements to moves with reasons.
 | cut off from the stores | noticed after 5 s | the leader and its peers probe the panel, and it hands over to one that is answered |
 | the clients' complaints | counted unless gathered, or one of three under load | count only in a cell that is not busy, and whose machines do not all stall |
 
-Under load each meta node sends its measures to each peer every 300 ms. That needs version 12. Before it, a new node says "slow" while it rests, and watches for stalls from 50 writes a second on, both as the last release does.
+Under load each meta node sends its measures to each peer every 300 ms. That needs version 12. Before it, a new node says "slow" while it rests, as the last release does.
 
 ## Figures
 
@@ -48,6 +48,7 @@ Real processes on eight shared cores, at a load average of about 70, one run eac
 - *That the clocks' shortest trip would do.* Its memory lapses at another moment on each node, so when all links slowed down, the leader stood out on one seed of five. A node now tells the shortest of two trips, and is judged by that of five.
 - *That a tenth of long waits and commits of 20 ms show a full leader.* On separate machines that spread the shards after two minutes at 50,000 a second, with commits of 28 ms and 3.6 cores of 8, and the waits were no shorter for it. A small shortage now needs later commits.
 - *That a leader which lacks CPU is helped by spreading.* Where all nodes share too few cores, it only makes the followers dearer. The leader must now lack more than its peers.
+- *That stalls could be watched for from 20 writes a second on, and that a leader which was cut off needs no rest.* The timer exceeded the simulation's budget, and on a lossy network the lead went to and fro.
 - *That the clients' complaints could go,* since every test passed without them. But [lost packets](bugs/lossy-leader-keeps-its-shards.md) show in no other measure.
 
 A longer pause before each new try of one leader was not built, because every try is a collapse of three seconds or more.

@@ -8,4 +8,4 @@
 
 **Tests.** `TestLeadersStayOnMachinesThatAreEquallyJittery`, `TestDistanceBetweenZonesMovesNoLeader` and `TestACellRemembersThatOneLeaderWasTooFewUntilItsLoadFalls`.
 
-**Cost.** Under load, each meta node sends each peer about three more messages a second. The timer of 10 ms runs from 20 writes a second on, and not from 50.
+**Cost.** Under load, each meta node sends each peer about three more messages a second.

@@ -95,7 +95,7 @@ func (j *Judge) Decide(m Measurements) (v Verdict) {
 	v.Moves = p.moves(v.Sickness, due)
 	if m.Stuck {
 		j.stuckUntil = m.Now + firstRest
-	} else if (v.Measured > 0 && m.Loaded || v.Sickness == Blamed) && len(v.Moves) > 0 {
+	} else if (v.Measured > 0 && m.Loaded || v.Sickness == Blamed || v.Sickness == CutOff) && len(v.Moves) > 0 {
 		j.rest.Begin(m.Now)
 	}
 	v.Rests = m.Now < j.stuckUntil || j.rest.Lasts(m.Now)

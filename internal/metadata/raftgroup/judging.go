@@ -37,14 +37,16 @@ func (h *Host) judgeLeaders(leads, stuck bool) {
 	}
 	doubt, last := h.reach.unanswered(now), h.vitals.sample
 	m := leaders.Measurements{
-		Now: now, Loaded: last.loaded, Bytes: last.bytes, CallTime: last.callTime,
+		Now: now, Loaded: last.writes >= judgedWrites, Bytes: last.bytes, CallTime: last.callTime,
 		Commits: last.commits, LateCommits: last.lateCommits, Stuck: stuck, CutOff: doubt >= cutOffAfter,
 	}
 	h.probePanel(leads, now)
 	if stuck || m.CutOff {
 		h.unableUntil.Store(ticks + electionTicks)
 	}
-	if m.Loaded || doubt > 0 {
+	if last.writes >= loadedWrites {
+		h.watch()
+	} else if doubt > 0 {
 		h.beAlert()
 	}
 	if !h.isAlert() && !stuck && (!leads || !h.verdict.Load().StandsOut) && ticks%ticksPerSecond != 0 {

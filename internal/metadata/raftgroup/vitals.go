@@ -15,9 +15,8 @@ import (
 // Under load it is alert: it also watches for stalls, and sends all its measures to each peer, which makes that alert too.
 // So the followers of one leader know the trips between them, and whoever leads next knows what is usual in its cell.
 const (
-	// A host is loaded while it makes loadedWrites group commits a second. Before it may tell its vitals, it
-	// waits for oldLoadedWrites as the earlier release does. Otherwise it would be the only one to find stalls.
-	loadedWrites, oldLoadedWrites = 20, 50
+	// A host is loaded while it makes loadedWrites group commits a second. From judgedWrites on, their times say enough for a rest.
+	loadedWrites, judgedWrites = 50, 10
 	// It stays alert for alertTicks after the last reason, and a peer's vitals count for as long.
 	alertTicks = electionTicks
 	// The time of fewer calls than this says nothing.
@@ -33,9 +32,9 @@ type vitals struct {
 	// These count what has happened since the last sample.
 	writes, bytes, calls, callTime, commits, lateCommits atomic.Int64
 	// stalled is a copy for the answers.
-	stalled        atomic.Int64
-	alertUntilTick atomic.Int64
-	alerted        task.Signal
+	stalled                        atomic.Int64
+	alertUntilTick, watchUntilTick atomic.Int64
+	alerted                        task.Signal
 
 	// Only the ticker uses these two.
 	sample sample
@@ -54,7 +53,7 @@ type heardVitals struct {
 
 // sample describes the last second.
 type sample struct {
-	loaded                  bool
+	writes                  int64
 	cores, bytes, waitShare float64
 	commits, lateCommits    int
 	callTime                time.Duration
@@ -93,8 +92,7 @@ func (h *Host) takeSample() {
 	v, last, next := &h.vitals, h.vitals.sample, sample{at: h.rt.Elapsed(), cpu: h.rt.CPUTime()}
 	next.waits, next.longWaits = h.rt.ThreadWaits()
 	next.commits, next.lateCommits = int(v.commits.Swap(0)), int(v.lateCommits.Swap(0))
-	writes := v.writes.Swap(0)
-	next.loaded = writes >= oldLoadedWrites || writes >= loadedWrites && h.tellsVitals()
+	next.writes = v.writes.Swap(0)
 	next.waitShare = float64(next.longWaits-last.longWaits) / float64(max(next.waits-last.waits, 1))
 	seconds := max(next.at-last.at, 1).Seconds()
 	next.cores, next.bytes = (next.cpu-last.cpu).Seconds()/seconds, float64(v.bytes.Swap(0))/seconds
@@ -106,8 +104,14 @@ func (h *Host) takeSample() {
 
 func (h *Host) isAlert() bool { return h.ticks.Load() < h.vitals.alertUntilTick.Load() }
 
-func (h *Host) beAlert() {
-	if now := h.ticks.Load(); h.vitals.alertUntilTick.Swap(now+alertTicks) <= now {
+func (h *Host) watches() bool { return h.ticks.Load() < h.vitals.watchUntilTick.Load() }
+
+func (h *Host) beAlert() { h.vitals.alertUntilTick.Store(h.ticks.Load() + alertTicks) }
+
+// watch is beAlert for a load, which is worth the timer that finds stalls too.
+func (h *Host) watch() {
+	h.beAlert()
+	if now := h.ticks.Load(); h.vitals.watchUntilTick.Swap(now+alertTicks) <= now {
 		h.vitals.alerted.Notify()
 	}
 }
@@ -132,7 +136,7 @@ func (h *Host) tellVitals(peers []uint64, m leaders.Measurements, stance leaders
 		return
 	}
 	next, last := &Vitals{
-		Loaded: m.Loaded, DoubtsPanel: h.reach.unanswered(m.Now) > 0, ReachesPanel: m.Self.ReachesPanel,
+		Loaded: h.vitals.sample.writes >= loadedWrites, DoubtsPanel: h.reach.unanswered(m.Now) > 0, ReachesPanel: m.Self.ReachesPanel,
 		StalledMicros: uint64(m.Self.Stalled.Microseconds()), LogMicros: uint64(h.logTimes.Usual().Microseconds()),
 		TripMicros: uint64(h.tripToHalfOf(peers, toldTrips).Microseconds()), WakeMicros: uint64(m.Self.WakeDelay.Microseconds()), Cores: float32(m.Self.Cores),
 		LongWaits: float32(m.Self.LongWaits), Busy: stance.Busy, Crowded: stance.Crowded,
@@ -152,10 +156,11 @@ func (h *Host) hearVitals(e *Envelope) {
 	if told == nil {
 		return
 	}
-	if told.Loaded || told.DoubtsPanel {
-		h.beAlert()
+	if told.Loaded {
+		h.watch()
 	}
 	if told.DoubtsPanel {
+		h.beAlert()
 		h.reach.peerDoubts.Store(true)
 	}
 	v := &h.vitals
