@@ -23,6 +23,8 @@ type election struct {
 	witnessed bool
 	// objection is the witnesses' reason, if they last refused and there has been no leader since.
 	objection Objection
+	// marksMetUntilTick is until when the last count in which the voters' marks had no objection stands for an incomplete one.
+	marksMetUntilTick int
 	// logged is the last kind that the log was told of in that time.
 	logged  timeline.Objection
 	consent consent

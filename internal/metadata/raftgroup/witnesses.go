@@ -28,6 +28,8 @@ const (
 	witnessReportPause = 250 * time.Millisecond
 	// It grows to outdatedReportPause while they find outdated groups, which may wait hours for the operator.
 	outdatedReportPause = time.Second
+	// marksMetTicks covers a few campaigns.
+	marksMetTicks = 5 * electionTicks
 	// AcceptanceLife is how long a replica remembers that the operator accepts a loss.
 	// It is short, so that the acceptance cannot cover a later mistake.
 	AcceptanceLife = 30 * time.Second
@@ -134,7 +136,13 @@ func (g *group) witnessesAllow() bool {
 		g.host.wantWitnessReport.Notify()
 		return false
 	}
-	objection := g.withMarks(g.objectionIn(*t))
+	ofStores := g.objectionIn(*t)
+	objection := g.withMarks(ofStores)
+	if objection == (Objection{}) {
+		g.election.marksMetUntilTick = g.ticks + marksMetTicks
+	} else if ofStores == (Objection{}) && g.ticks < g.election.marksMetUntilTick && len(g.election.grants) < len(g.known.members.voters) {
+		return false // The vote that outweighs the mark is probably on its way again, so the operator is told nothing yet.
+	}
 	if objection.Kind != timeline.Objection_OBJECTION_NONE && objection.Witness == "" {
 		g.host.wantWitnessReport.Notify() // Those who are missing may be just starting.
 	}
