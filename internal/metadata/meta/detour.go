@@ -75,23 +75,26 @@ func (c *Client) heardOfLeader(group uint32, leader uint64) {
 	}
 }
 
-// searchWay probes a node directly, and through the other replicas of a group. The direct way has a head start,
-// and the way that has failed last comes last.
+// searchWay probes a node directly. If that is not answered at once, it does so again, and through the other replicas
+// of a group, so one lost message costs one probe and no detour. The way that has failed last comes last.
 func (c *Client) searchWay(group uint32, node uint64) {
 	c.detours.searches.Start(node, func() {
 		ctx, cancel := c.rt.WithTimeout(context.Background(), probeTime)
 		defer cancel()
-		began, ways := c.rt.Elapsed(), append(c.otherHolders(group, node), node)
+		began, ways := c.rt.Elapsed(), append([]uint64{node, node}, c.otherHolders(group, node)...)
 		before, _ := c.detours.to(node)
 		task.Each(c.rt, len(ways), len(ways), func(i int) {
-			request, response := &ProbeRequest{}, &Response{}
+			if i > 0 && !task.Sleep(ctx, c.rt, probeGrace) {
+				return
+			}
+			request, response, sent := &ProbeRequest{}, &Response{}, c.rt.Elapsed()
 			if ways[i] != node {
 				request.ForwardTo = node
 			}
 			if c.network.Call(ctx, c.address(ways[i]), probeRoute, request, response) != nil || response.Status == Status_STATUS_NOT_FORWARDED {
 				return
 			}
-			lead := max(probeGrace, c.rt.Elapsed()-began)
+			lead := max(probeGrace, c.rt.Elapsed()-sent)
 			if ways[i] == before.failed {
 				lead *= 2
 			}
