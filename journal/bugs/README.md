@@ -119,6 +119,7 @@
 - [A key was refused its own folder without the slash](key-is-refused-its-own-folder.md)
 - [A gateway that woke carried out an operator's old commands again](late-admin-request-undoes-a-later-one.md)
 - [`quarry append --retry-for 1h` was refused](long-retry-is-refused.md)
+- [One lost probe sent a client on a detour](lost-probe-makes-a-detour.md)
 - [A client with older files trusts a removed gateway](older-files-trust-a-removed-gateway.md)
 - [A paused client repeated a write under a forgotten key](paused-client-appends-twice.md)
 - [A long pipelined upload lost its last files](pipelined-upload-loses-its-tail.md)
@@ -298,6 +299,7 @@
 - [A leader that no gateway reached stopped its shards](leader-out-of-the-gateways-reach.md)
 - [Leaders kept moving on machines that were equally busy, or far apart](leaders-move-on-equally-busy-machines.md)
 - [A leaving leader kept trying a successor whose disk hung](leaving-leader-retries-a-hung-successor.md)
+- [A light load was refused for a pause of the disks](light-load-is-refused-for-a-pause-of-the-disks.md)
 - [The log that a leader kept for a slow replica outgrew its cgroup](log-kept-for-a-slow-replica-outgrows-the-cgroup.md)
 - [The status showed a negative number of bytes](logical-bytes-overflow.md)
 - [The commit of a very long body was refused while many other shards were down](long-commit-lists-excluded-shards.md)
@@ -314,7 +316,6 @@
 - [A quota forgot the bytes of a stopped shard](quota-forgets-a-stopped-shard.md)
 - [One rack had most replicas, and the status said healthy](rack-majority-without-a-refused-drain.md)
 - [A reclaim was done while another shard held the deleted bytes](reclaim-is-done-while-a-shard-holds-the-bytes.md)
-- [A node that had recovered kept a sick leader in place](recovered-node-keeps-a-sick-leader-in-place.md)
 - [A removed meta node kept its power over nodes that had missed its removal](removed-meta-node-captures-new-nodes.md)
 - [A removed meta node's key still seals objections (open)](removed-meta-node-seals-objections.md)
 - [Two removed meta nodes can vouch for each other (open for three, and for a single replica)](removed-meta-nodes-vouch-for-each-other.md)
@@ -337,6 +338,7 @@
 - [A follower with a slow disk blocked its shards' writes](slow-follower-blocks-writes.md)
 - [One meta node with a slow disk kept elections from ever ending](slow-voter-elections-never-end.md)
 - [A meta node that needed a snapshot never caught up while its shard was busy](snapshot-never-catches-up.md)
+- [For a moment, the status called a whole replica an old copy](status-calls-a-whole-replica-old.md)
 - [Steady commits hid a leader that stalled](steady-commits-hide-a-slow-leader.md)
 - [A slab was not repaired while its home shard was down](stopped-home-stops-repair.md)
 - [No quota could be raised while a shard was down](stopped-shard-blocks-a-higher-quota.md)
@@ -344,6 +346,7 @@
 - [Writes that waited for a stopped shard held up writes to the others](stopped-shard-blocks-other-writes.md)
 - [A stopped shard held up all files of `quarry append --split`](stopped-shard-holds-up-a-split-pipe.md)
 - [A store could fill a meta node's list of refuted points](store-fills-the-refuted-points.md)
+- [A handover just after a change of members stopped a group for a second](successor-ignores-the-word-to-take-over.md)
 - [A store's snapshot from the middle of an append passed for whole](torn-snapshot-passes-for-whole.md)
 - [A dead writer's slab waited for a stopped shard if its copies did not show its length](unmeasured-slab-waits-for-a-shard.md)
 - [A meta node did not notice an unmount, or an empty disk over its directory](unmounted-meta-folder-goes-unnoticed.md)
@@ -367,13 +370,13 @@
 - [Nested records exhausted memory](nested-records-exhaust-memory.md)
 - [A name that is often replaced could not be linked or renamed from afar](often-replaced-name-starves-its-links.md)
 - [A store or a removed node could run a node out of memory](one-call-exhausts-node.md)
+- [One long request was shed from a light load](one-long-request-is-shed.md)
 - [A distant read starved behind the locks of renames](read-starves-behind-renames-locks.md)
 - [A leader that resumed from memory left a sound store out of service](resumed-leader-leaves-a-store-foreign.md)
 - [After meta nodes had resumed from memory, the newest folders were taken for old ones](resumed-meta-nodes-mislead-stores.md)
 - [A saturated gateway sheds no surge](saturated-gateway-sheds-no-surge.md)
+- [After an outage, the shedder went by the outage's rate](shedder-goes-by-an-outages-rate.md)
 - [A gateway went on refusing a rate that it had served before a surge](shedding-outlives-its-surge.md)
-- [A light load was refused for a pause of the disks](light-load-is-refused-for-a-pause-of-the-disks.md)
-- [One long request was shed from a light load](one-long-request-is-shed.md)
 - [A write looked new if only the thread that read it had stood still](starved-reader-dates-a-write-late.md)
 - [One shard without room kept the other shards of a full cluster from repacking](starved-shard-keeps-the-turn.md)
 - [One store could keep the meta nodes from having any copy verified](store-floods-verifications.md)
@@ -400,6 +403,7 @@
 - [After a recovery, the newest point lacks a lost file](point-after-a-recovery-lacks-the-last-good-version.md)
 - [`quarry recover` was refused when only some groups were outdated](recover-is-refused-for-good.md)
 - [A recovered group went back to its read-only witnesses](recovered-group-goes-back-to-read-only-witnesses.md)
+- [A node that had recovered kept a sick leader in place](recovered-node-keeps-a-sick-leader-in-place.md)
 - [A recovery lost the slabs that had moved to other stores since the copy](recovery-loses-slabs-that-have-moved.md)
 - [After a restart, groups waited for a store that had left their panel](restart-waits-for-a-replaced-witness.md)
 - [After a long pause of its virtual machine, `quarry append` stored a line twice and exited with 0](resumed-client-stores-a-line-twice.md)

@@ -11,6 +11,8 @@ const (
 	// A crowd is probed once its writes have been late for probeAfter. If that finds a queue, it is shed once they have been
 	// slow for as long again, or late for shortQueueAfter. So it was no slow spell that happened to end in the probe.
 	probeAfter, shortQueueAfter = time.Second, 4 * time.Second
+	// stopTime without an answer is a stop of the cluster, and no wave of slow writes.
+	stopTime = 2 * time.Second
 	// A probe can miss a queue, as when other gateways keep that up. So it is repeated while the crowd stands, ever more seldom.
 	fewestBeats, mostBeats = 4, 64
 )
@@ -24,6 +26,8 @@ type crowd struct {
 	// lateFor is by how much its writes have been late more often than not since the last probe, and late sums up that time.
 	lateFor time.Duration
 	late    sample
+	// resumedAt is the end of the last stop.
+	resumedAt time.Duration
 	// found is that probe, if it has found a queue. If it has not, the next is due at a multiple of so many beats.
 	found probe
 	beats int64
@@ -42,8 +46,12 @@ func (c *crowd) add(s sample, requests int, served float64) {
 	} else if c.lateFor -= s.awake(); c.lateFor < -probeAfter {
 		c.lateFor, c.found = 0, probe{}
 	}
-	if c.late.add(s); c.lateFor <= 0 {
-		c.late = sample{}
+	if s.lasted > stopTime {
+		c.resumedAt = s.since + s.lasted
+	}
+	// A stop says nothing of the rate that can be served, and the writes that have waited through it nothing of the latency.
+	if c.late.add(s); c.lateFor <= 0 || s.since+s.lasted-s.latency() < c.resumedAt {
+		c.late, c.lateFor = sample{}, min(c.lateFor, 0)
 	}
 }
 

@@ -62,7 +62,7 @@ type Appended struct {
 // AppendBatch reads a body whose length is -1 if unknown, and makes the appends
 // that decode finds in it, those to one name in order. After an error it has made none.
 func (s *Service) AppendBatch(ctx context.Context, body io.Reader, length int64, decode func([]byte) ([]Append, error)) ([]Appended, error) {
-	if s.smallWrites.ShedsBulk(flowKeyOf(ctx), max(int(length>>10), 1)) { // Until it is read, it counts as an append for each KiB.
+	if s.smallWrites.ShedsBulk(flowKeyOf(ctx), max(int(min(length, MaxBatchBytes)>>10), 1)) { // Until it is read, it counts as an append for each KiB.
 		return nil, ErrOverloaded
 	}
 	memory := buffer{pool: &s.buffers, claim: s.batchMemory.Claim(flowKeyOf(ctx))}

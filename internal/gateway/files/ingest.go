@@ -77,7 +77,7 @@ func (i *Ingest) Confirm() { i.next = 0 }
 
 // WithRecords reads a body whose length is -1 if unknown, and lends it to use, which claims any further memory that it needs.
 func (s *Service) WithRecords(ctx context.Context, body io.Reader, length int64, use func(data []byte, memory *flow.Claim) error) error {
-	if s.smallWrites.ShedsBulk(flowKeyOf(ctx), appends.IngestedWrites(int(length))) { // Most of its cost comes before its appends.
+	if s.smallWrites.ShedsBulk(flowKeyOf(ctx), appends.IngestedWrites(int(min(length, MaxIngestBytes)))) { // Most of its cost comes before its appends.
 		return ErrOverloaded
 	}
 	memory := buffer{pool: &s.buffers, claim: s.ingestMemory.Claim(flowKeyOf(ctx))}
