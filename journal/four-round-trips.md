@@ -75,3 +75,56 @@ Here they are together, as afedc6ea, alternately with c42108a5 on a quiet machin
 - **A leader's bytes fell by a third.** They are under 1.1 kB at 50,000 a second, and not at 20,000.
 - **Its messages fell by 17 % at most,** and not by half. They go with the rounds: each has a check of the time, four followers and five witnesses. Fewer rounds would lengthen the wait.
 - On loopback nothing changed by more than the runs differ.
+
+## The changes, on one cell
+
+### 50,000 a second, on calm hosts
+
+c42108a5 and abbc11d9 took turns on the same machines, each time as a fresh cluster, for 45 s. Gateways had six cores and the repacker four. Nothing failed, no answer was wrong, and the lead did not move in either build.
+
+| run | p50; p99 of each of the four drivers | the limit, on the first | its ratios | withheld of the servers' busy time: median; worst | cores withheld from the drivers |
+|---|---|---|---|---|---|
+| c42108a5 | 23.0; 56, 23.6; 61, 23.7; 60, 23.2; 54 | 10.8; 57 | 2.1; 1.0 | 4 %; 65 % | 0.4, 0.3, 0.7, 0.5 |
+| abbc11d9 | 20.9; 36, 23.7; 49, 21.2; 37, 21.4; 38 | 11.0; 23 | 1.9; 1.6 | 4 %; 33 % | 0.1, 1.3, 0.1, 0.2 |
+| c42108a5 | 21.4; 37, 22.1; 45, 21.4; 37, 21.5; 38 | 10.4; 20 | 2.1; 1.9 | 5 %; 45 % | 0.2, 0.5, 0.2, 0.3 |
+| abbc11d9 | 20.0; 32, 20.4; 34, 20.1; 35, 20.4; 34 | 9.8; 15 | 2.0; 2.1 | 5 %; 51 % | 0.2, 0.1, 0.1, 0.3 |
+| c42108a5 | 21.2; 39, 22.1; 42, 21.0; 38, 22.0; 44 | 10.1; 16 | 2.1; 2.4 | 8 %; 35 % | 0.1, 0.3, 0.1, 0.4 |
+| abbc11d9 | 21.0; 35, 21.6; 37, 20.4; 34, 21.6; 35 | 10.8; 19 | 1.9; 1.9 | 7 %; 42 % | 0.4, 0.4, 0.0, 0.7 |
+
+**The cell is at about twice the limit, but on calm hosts c42108a5 nearly was too.** The median gained about 1 ms, and the p99 4 to 20.
+
+### Where the time goes now
+
+The first column is the last run above. The second is 911ce6bc on other machines, whose hosts withheld 28 % of the median server's busy time, and 62 % of the worst.
+
+| mean; slowest 1 % | 50,000 a second, calm, 45 s | 100,000, busy, 180 s |
+|---|---|---|
+| **the limit:** typical; slowest 1 % | **10.8; 19** | **42; 140** |
+| **the append:** typical; slowest 1 % | **21.0; 35** | **72; 942** |
+| the driver, its wait for a connection, and sockets | 4.0 | 41 |
+| gather | 2.7; 7 | 4.6; 31 |
+| stage | 4.4; 14 | 16.5; 73 |
+| queue | 0.0; 0 | 1.6; 31 |
+| commit | 10.0; 24 | 42; 212 |
+| … round | 1.4; 5 | 3.3; 23 |
+| … log, of which applying | 4.9; 10, and 0.8 | 13.8; 61, and 3.2 |
+| … witness | 0.6; 6 | 7.3; 45 |
+| … call | 3.1 | 18 |
+| cores in use: the busiest meta node, a gateway, the repacker | 2.2, 0.8, 0.6 | 2.3, 1.6, 1.4 |
+
+The nodes still mostly wait. In calm, 4.1 of the 10 ms above the limit are waits for company. A grid of half the length was tried on a real cell, and was slower, as it made half as many writes again.
+The last were last in the seconds of the meta nodes' checkpoints, by a trace of an earlier run. On busy hosts they were last while a starved leader was being replaced.
+
+### Beyond that
+
+| load | hosts | what happened |
+|---|---|---|
+| 100,000 a second for three minutes, as above | busy | **Missed.** 0.18 % failed, all in 20 s in which the leader stood still and handed over. Repacks fell 41 s behind while the repacker used 1.4 of its four cores, for a reason that was not looked for. They caught up within 30 s once the shards were spread |
+| 50,000, and 200,000 for a minute (9c2146bf) | 2 to 60 % withheld from the meta nodes, and 2 % from the leader | One leader took about 175,000 a second. No gateway refused any, so the shedder was not tried: the drivers' connections were the limit, and one starved driver failed a million that it never sent. The other three were served as before 4 s after the surge. Repacks were up to 15 s late |
+| the leader is killed, later in that run, and by mistake its successor too | | Files paused for 1.1 to 1.2 s at two drivers, and nothing failed there |
+| 50,000, with the repacker stopped for a minute | busy | Nothing failed. Repacks stayed 45 to 59 s late for 40 s after its return, and were on time 20 s later, again once the shards were spread |
+
+**On busy hosts leaders still move.** In each of the two busy runs the lead went from one starved node to another, which lost 37 to 49 % of its time, and was later spread. A node that lost only 1 to 5 % was there, and was not chosen.
+A run with c42108a5 on such hosts is missing, so these say nothing about the gain there.
+
+The clusters took 71 core-hours.
