@@ -2035,3 +2035,10 @@ A repacker now asks for a short window of all claimed files in one call, and fol
 - `TestABacklogOfLongLayoutsIsReadInBoundedAnswers` allowed 16 layouts in an answer. It allows the extents of 16 full ones.
 - `TestARepackerThatReturnsToABacklogAsksForNoMoreWindowsThanFit` counted each query as a full window. It counts each query's limit, and its files are long enough to be asked for whole.
 - `TestTheStatusShowsHowLateTheRestOfALongRepackIs` had four windows, which one claim now covers. It has 24 and a distant repacker, and looks during the second claim.
+
+## Freezing a repack in mid-copy
+
+`TestChangedInputRefusesTheSwap` failed once on a starved machine: a repack that should have been refused got 200. The tests freeze a node once some file on a store has grown by a MiB.
+But a deleted copy that becomes a spare file looks like that too, and the node may then be frozen before it has looked at the file. Its repack rightly succeeds after that. This cause is inferred, and a planted spare file gives the same failure.
+The freeze now leaves spare files out. No expectation has changed. A spare that is taken into use at that moment, or a repair, could still mislead it.
+Waiting for the node's `rchar` to grow does not work, as that leaves out `recvfrom`.

@@ -3,6 +3,7 @@ package lifecycle_test
 import (
 	"fmt"
 	"maps"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -82,8 +83,10 @@ func freeze(t *testing.T, cluster *testcluster.Cluster, node *testcluster.Node, 
 	return frozenRepack{}
 }
 
-// copying tells a repack's output from the last appends arriving late at a slow store.
+// copying tells a repack's output from the last appends arriving late at a slow store,
+// and from a deleted copy, whose file comes back under the name of a spare.
 func copying(gained diskUse) bool {
+	maps.DeleteFunc(gained, func(path string, _ int64) bool { return filepath.Ext(path) == ".spare" })
 	return len(gained) > 0 && slices.Max(slices.Collect(maps.Values(gained))) > mib
 }
 
