@@ -2028,3 +2028,8 @@ Each ran once, on a machine at a load of 100 to 750, and was stopped before its 
 | the general check, seed 530917 | Every promise held in the ten parts that ended, of eleven |
 | the history check, seed 640211, strict | Nine parts ended, of ten. Four held. In five, one promise **failed** in 17 of 2,033 cases, each an S3 delete that got the 409 of [a guarded move](guarded-moves.md#tools-that-name-no-etag). The check's model is older than that guard. Whether each of them followed a download was not traced. Nothing else failed |
 | 60 new seeds of six simulations, 1000 to 1059, on an earlier commit | Seed 1013 of `TestSeeds` **failed** its budget of steps, 108,092 to 108,070, under a bad network with nine stores. It looks like `other-faults-exceed-the-budget` |
+
+## The outside checks on f706401f
+
+The general check, with seed 731905, held in the seven of its eleven parts that ended in the time given to it. Those with five replicas, disks in turn and old or empty stores did not end. The check of the record was not run.
+A surge of five seconds over delayed links left no refusal behind, in six runs of six.
